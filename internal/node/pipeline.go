@@ -78,17 +78,21 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		return err
 	}
 	n.startComponent("assembler", p.assembler.Run)
+	if err := p.startExport(clients.Registry); err != nil {
+		return err
+	}
+	var flushExport func(context.Context, model.Shard, model.Time) error
+	if p.exporter != nil {
+		flushExport = p.exporter.FlushExpiring
+	}
 	p.materializer = materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
-		Metadata: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())
 	n.startComponent("materializer", p.materializer.Run)
-	if err := p.startExport(clients.Registry); err != nil {
-		return err
-	}
 	n.startComponent("disk monitor", func(ctx context.Context) error {
 		return p.disk.run(ctx, n.consensus, p.getDiskUsage)
 	})

@@ -2,7 +2,7 @@
 //
 // Each shard numbers the traces that become members of its groups, and replicates a cursor into that
 // sequence. The shard's leader sends what follows the cursor. The export only reads the store: a backend that is down
-// delays nothing else.
+// delays only the removal of expired buckets, up to a timeout (expiry.go).
 //
 // Invariants:
 //   - The cursor passes a selected trace only if the backend has taken it, if the backend keeps rejecting it while it
@@ -142,6 +142,7 @@ type worker struct {
 	// skips holds the shard's totals. publishedSkips is a copy, or nil while this node does not lead the shard.
 	skips          metadata.ExportSkips
 	publishedSkips atomic.Pointer[metadata.ExportSkips]
+	flush          atomic.Pointer[flushRequest]
 	term
 }
 
@@ -197,19 +198,27 @@ func getBackoff(minDelay, maxDelay time.Duration, failureCount int) time.Duratio
 	return min(minDelay<<min(failureCount, 16), maxDelay)
 }
 
-// exportBatch sends one batch and the deferred traces that are due, commits the progress, and waits for more work.
-func (w *worker) exportBatch(ctx context.Context) error {
-	var state registry.ShardState
-	err := w.shard.WaitUntil(ctx, func(current *registry.ShardState) bool {
+// readState is safe for concurrent use.
+func (w *worker) readState(ctx context.Context) (state registry.ShardState, err error) {
+	err = w.shard.WaitUntil(ctx, func(current *registry.ShardState) bool {
 		state = *current
 		return true
 	})
+	return state, err
+}
+
+// exportBatch sends one batch and the deferred traces that are due, commits the progress, and waits for more work.
+func (w *worker) exportBatch(ctx context.Context) error {
+	state, err := w.readState(ctx)
 	if err != nil {
 		return err
 	}
 	w.skips.RaiseTo(state.ExportSkips)
 	w.publishedSkips.Store(new(w.skips))
 	if err := w.fillPending(ctx, &state); err != nil {
+		return err
+	}
+	if err := w.resolveUnsettled(ctx); err != nil {
 		return err
 	}
 	if err := w.resolveStandbys(ctx, state.ExpiredBefore); err != nil {
@@ -238,7 +247,7 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 		ctx, cancel = context.WithDeadline(ctx, retryAt)
 		defer cancel()
 	}
-	if slices.ContainsFunc(w.pending, func(trace *pendingTrace) bool { return trace.standby != nil }) {
+	if slices.ContainsFunc(w.pending, func(trace *pendingTrace) bool { return trace.standby != nil || trace.isUnsettled }) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, standbyPollInterval)
 		defer cancel()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,8 @@ type fixture struct {
 	unreadableTrace model.TraceKey
 	// summaryCounts counts the calls of GetSummary by shard.
 	summaryCounts [2]int
+	// isCursorHeld makes metadata.State.Cursor zero, so that no addition settles.
+	isCursorHeld atomic.Bool
 }
 
 // reply is the backend's answer. The zero value accepts the request.
@@ -238,7 +241,11 @@ func (f *fixture) Dial(ctx context.Context, _ string) (net.Conn, error) {
 func (f *fixture) GetTime() model.Time { return model.Time(time.Now().UnixMilli()) }
 
 func (f *fixture) GetState() *metadata.State {
-	return &metadata.State{FormatVersion: model.LatestFormatVersion, Cursor: f.GetTime()}
+	state := &metadata.State{FormatVersion: model.LatestFormatVersion}
+	if !f.isCursorHeld.Load() {
+		state.Cursor = f.GetTime()
+	}
+	return state
 }
 
 func (f *fixture) WatchState() (*metadata.State, <-chan struct{}) {

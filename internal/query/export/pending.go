@@ -27,6 +27,8 @@ type pendingTrace struct {
 	deferral *deferral
 	// standby is nil unless another membership of the trace is preferred.
 	standby *standby
+	// isUnsettled is true if a flush has listed the addition before it has settled. It is not selected yet.
+	isUnsettled bool
 }
 
 func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart == t.partCount }
@@ -38,7 +40,7 @@ func (w *worker) canListMore(state *registry.ShardState) bool {
 	return w.nextSequence < state.NextSequence && len(w.pending) < maxPendingTraces
 }
 
-// fillPending appends the selected additions that have settled to pending.
+// fillPending appends the selected additions that have settled to pending, and those that a flush needs.
 func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) error {
 	w.nextSequence, w.unsettled = max(w.nextSequence, state.ExportCursor), nil
 	for w.canListMore(state) {
@@ -65,14 +67,18 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 		if err != nil {
 			return err
 		}
-		for _, addition := range additions[:settledCount] {
+		w.pending = append(w.pending, selected...)
+		flushEnd := w.getFlush().endSequence
+		for index, addition := range additions {
+			if index >= settledCount && addition.Sequence >= flushEnd {
+				w.unsettled, w.unsettledSince = changed, addition.StoredAt
+				return nil
+			}
+			if index >= settledCount && !state.HasExportPassed(addition.Sequence) {
+				w.pending = append(w.pending, &pendingTrace{Addition: addition, isUnsettled: true})
+			}
 			w.passExpired(state, addition.Sequence)
 			w.nextSequence++
-		}
-		w.pending = append(w.pending, selected...)
-		if settledCount < len(additions) {
-			w.unsettled, w.unsettledSince = changed, additions[settledCount].StoredAt
-			break
 		}
 	}
 	return nil
@@ -142,10 +148,10 @@ func (w *worker) getProgress() registry.ExportProgress {
 	return progress
 }
 
-// listQueued returns the unfinished traces that are not deferred and wait for no other shard.
+// listQueued returns the unfinished traces that are selected, are not deferred and wait for no other shard.
 func (w *worker) listQueued() (traces []*pendingTrace) {
 	for _, trace := range w.pending {
-		isWaiting := trace.standby != nil && time.Now().Before(trace.standby.deadline)
+		isWaiting := trace.isUnsettled || trace.standby != nil && time.Now().Before(trace.standby.deadline)
 		if trace.deferral == nil && !trace.isFinished() && !isWaiting {
 			traces = append(traces, trace)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
@@ -19,13 +20,16 @@ import (
 // settleTime exceeds the normal time from an addition's StoredAt to its commit.
 const settleTime = 2 * time.Second
 
-// countSettled returns the length of the prefix of additions for which no preferred membership can still appear: the
-// traces' own flows are decided, and every earlier addition is committed. changed is closed when that may have grown.
+// isSettled reports whether no membership that is preferred to addition can still appear: the trace's own flow is
+// decided, and every earlier addition is committed.
+func isSettled(addition *registry.Addition, state *metadata.State, now model.Time) bool {
+	return addition.StoredAt < now.Add(-settleTime) && addition.Member.Trace.Start < state.Cursor
+}
+
+// countSettled returns the length of the settled prefix of additions. changed is closed when that may have grown.
 func (w *worker) countSettled(additions []registry.Addition) (count int, changed <-chan struct{}) {
 	state, changed := w.config.Metadata.WatchState()
-	storedBefore := w.config.Metadata.GetTime().Add(-settleTime)
-	for count < len(additions) && additions[count].StoredAt < storedBefore &&
-		additions[count].Member.Trace.Start < state.Cursor {
+	for now := w.config.Metadata.GetTime(); count < len(additions) && isSettled(&additions[count], state, now); {
 		count++
 	}
 	return count, changed
@@ -60,6 +64,19 @@ func (w *worker) selectAdditions(
 		}
 	}
 	return selected, nil
+}
+
+// reselectPending replaces the pending traces for which isReplaced is true with the result of selectAdditions.
+func (w *worker) reselectPending(
+	ctx context.Context, isReplaced func(*pendingTrace) bool, additions []registry.Addition, firstBucket model.Time,
+) error {
+	selected, err := w.selectAdditions(ctx, additions, firstBucket)
+	if err != nil {
+		return err
+	}
+	w.pending = append(slices.DeleteFunc(w.pending, isReplaced), selected...)
+	slices.SortFunc(w.pending, func(a, b *pendingTrace) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return nil
 }
 
 // findPreferred returns the preferred membership of each window of ids, among the buckets from firstBucket on.

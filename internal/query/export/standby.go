@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -91,13 +90,7 @@ func (w *worker) resolveStandbys(ctx context.Context, ownExpiredBefore model.Tim
 			}
 		}
 	}
-	selected, err := w.selectAdditions(ctx, unassigned, expiredBefore)
-	if err != nil {
-		return err
-	}
-	w.pending = append(slices.DeleteFunc(w.pending, func(t *pendingTrace) bool { return isResolved[t] }), selected...)
-	slices.SortFunc(w.pending, func(a, b *pendingTrace) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return nil
+	return w.reselectPending(ctx, func(trace *pendingTrace) bool { return isResolved[trace] }, unassigned, expiredBefore)
 }
 
 func (s *Service) listShards() (shards []model.Shard) {

@@ -64,7 +64,7 @@ func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.R
 		}
 	}
 	for index, header := range snapshot.GetHeaders(missing) {
-		if g := t.groups[missing[index]]; header != nil {
+		if g := t.groups[missing[index]]; header != nil && !t.isClosed(missing[index]) {
 			g.header, g.postponed = header, t.postponed[missing[index]]
 			header.MemberCount += len(g.postponed)
 		}

@@ -46,6 +46,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 			ObserveTrace: p.observeTrace,
 			Registry:     service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
+			FlushExport: p.flushExport,
 		}).Run)
 	})
 	return f

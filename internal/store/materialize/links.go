@@ -132,6 +132,13 @@ func getLowestLinkAnchor(state *registry.ShardState) model.Time {
 
 // commitOutcome commits outcome, whose Links is set, under the worker's version.
 func (l *linkWorker) commitOutcome(ctx context.Context, writer *registry.Writer, outcome registry.Outcome) error {
+	if err := l.linkCommitLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.linkCommitLock.Release(1)
+	outcome.Links.Growths = slices.DeleteFunc(outcome.Links.Growths, func(growth registry.Growth) bool {
+		return l.isClosed(growth.Record)
+	})
 	outcome.Links.Version = l.version
 	l.version++
 	return writer.Commit(ctx, outcome)

@@ -108,6 +108,7 @@ type pipeline struct {
 	// traceSize is the size in bytes that FetchTraces assumes for each fragment.
 	traceSize    int
 	memoryBudget int64
+	flushExport  func(context.Context, model.Shard, model.Time) error
 }
 
 func newPipeline(seed uint64, traces []*trace) *pipeline {

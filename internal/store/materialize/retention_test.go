@@ -1,7 +1,9 @@
 package materialize_test
 
 import (
+	"context"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,5 +60,39 @@ func TestRestoreBeforeVersion5ExpiresNoBucketEarly(t *testing.T) {
 		})
 		time.Sleep(2 * time.Minute)
 		require.Len(t, f.readGroups(), 1, "a member has a longer option")
+	})
+}
+
+func TestExpiringGroupStopsGrowingAndIsKeptForTheExportUntilATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := newTrace(0, 0, 2)
+		p := newPipeline(1, []*trace{target, newTrace(1, 2*bucket, 0, 0), newTrace(2, 4*bucket, 0, 0)})
+		var flushedBefore atomic.Int64
+		exported := make(chan struct{})
+		p.flushExport = func(ctx context.Context, shard model.Shard, expiringBefore model.Time) error {
+			if shard == 0 {
+				flushedBefore.Store(int64(expiringBefore))
+			}
+			if expiringBefore == origin+bucket {
+				<-exported
+				return nil
+			}
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		f := startFixture(t, 1, p)
+		f.runUntil(4 * bucket)
+		require.Equal(t, 2, f.readGroups()[target.TraceKey].MemberCount)
+		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = origin + bucket })
+		f.WaitUntil("the flush starts", func() bool { return model.Time(flushedBefore.Load()) == origin+bucket })
+		f.runUntil(6 * bucket)
+		memberCount := f.readGroups()[target.TraceKey].MemberCount
+		close(exported)
+		require.Equal(t, 2, memberCount)
+		f.WaitUntil("the bucket expires", func() bool { return f.GetSummary(0).ExpiredBefore == origin+bucket })
+
+		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = origin + 3*bucket })
+		time.Sleep(31 * time.Second)
+		require.Equal(t, origin+3*bucket, f.GetSummary(0).ExpiredBefore)
 	})
 }

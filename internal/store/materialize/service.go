@@ -88,9 +88,11 @@ type Config struct {
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except for a representative.
 	// mayBePartial is true only for a marked record that has one part.
 	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool)
-	Gate         *priority.Gate
-	Logger       *slog.Logger
-	Metrics      prometheus.Registerer
+	// FlushExport, unless nil, waits until the traces of the buckets of shard before expiringBefore are exported.
+	FlushExport func(ctx context.Context, shard model.Shard, expiringBefore model.Time) error
+	Gate        *priority.Gate
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Service runs the workers of the shards that this node leads.
@@ -145,7 +147,9 @@ func (s *Service) Run(ctx context.Context) error {
 		goroutines.Go(func() { f.runJobs(ctx) })
 	}
 	for id, shard := range s.config.Registry.ListShards() {
-		w := &worker{Service: s, shard: shard, logger: s.config.Logger.With("shard", id)}
+		w := &worker{
+			Service: s, shard: shard, logger: s.config.Logger.With("shard", id), linkCommitLock: semaphore.NewWeighted(1),
+		}
 		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
 	}
 	goroutines.Wait()
@@ -160,6 +164,10 @@ type worker struct {
 	searchBudget searchBudget
 	// largeJob belongs to the link worker, and is nil unless a job is running or its result is unused.
 	largeJob *largeJob
+	// closedBefore is the time before which the link worker treats buckets as expired, although the shard still has them.
+	// It holds linkCommitLock from reading closedBefore until its commit has ended.
+	closedBefore   atomic.Int64
+	linkCommitLock *semaphore.Weighted
 }
 
 func (w *worker) leadShard(ctx context.Context) {

@@ -1,34 +1,12 @@
 #!/usr/bin/env python3
 """Sends representatives that link to stored traces until those expire. --control stops the links after 5 s."""
 from __future__ import annotations
-import http.server, sys, threading
+from reads_backend import list_undelivered, start_backend
 from reads_cluster import *
-
-requests: list[bytes] = []
-
-
-class Backend(http.server.BaseHTTPRequestHandler):
-    def do_POST(self) -> None:
-        requests.append(self.rfile.read(int(self.headers["Content-Length"])))
-        self.send_response(200)
-        self.send_header("Content-Length", "0")
-        self.end_headers()
-
-    def log_message(self, *_: object) -> None:
-        pass
-
-
-def list_undelivered(trace_ids: set[str]) -> list[str]:
-    received = b"".join(requests)
-    # An ID followed by span ID 1 and the name field is a span's, not a link's.
-    return [value for value in trace_ids if bytes.fromhex(f"{value}1208{1:016x}2a") not in received]
 
 
 def reproduce_bug(is_control: bool) -> bool:
-    port = int(os.environ["BASE_PORT"]) + 90
-    http.server.ThreadingHTTPServer.request_queue_size = 128
-    threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", port), Backend).serve_forever, daemon=True).start()
-    with Cluster(lookback=300, options=[f"--export-endpoint=http://127.0.0.1:{port}", "--retention=30s"]) as cluster:
+    with Cluster(lookback=300, options=[f"--export-endpoint={start_backend()}", "--retention=30s"]) as cluster:
         target_ids, paths = [], []
         for _ in range(3):
             cluster.wait_for_next_bucket()
