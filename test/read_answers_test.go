@@ -55,13 +55,18 @@ func searchTraces(t *testing.T, c *simcluster.Cluster, parameters ...string) []j
 	return decodePath[jaeger.Response[jaeger.Trace]](t, c, "/api/traces", parameters...).Data
 }
 
-// storeTraces sends traces in one request, and returns their bucket once it is sealed.
-func storeTraces(t *testing.T, c *simcluster.Cluster, traces ptrace.Traces) api.Bucket {
+// postTraces sends traces in one request, and returns their arrival time.
+func postTraces(t *testing.T, c *simcluster.Cluster, traces ptrace.Traces) time.Time {
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 	require.NoError(t, err)
 	arrival, err := localcluster.PostTraces(t.Context(), c.Client.HTTPClient.Do, "a:4318", body)
 	require.NoError(t, err)
-	buckets := c.WaitUntilSealed(arrival)
+	return arrival
+}
+
+// storeTraces sends traces in one request, and returns their bucket once it is sealed.
+func storeTraces(t *testing.T, c *simcluster.Cluster, traces ptrace.Traces) api.Bucket {
+	buckets := c.WaitUntilSealed(postTraces(t, c, traces))
 	return buckets[len(buckets)-1]
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -13,47 +14,40 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// maxNoveltySize limits the memory, and so the time, for grouping large flows.
+// maxNoveltySize limits the memory, and so the time, for grouping large flows. It applies separately to those with a
+// truncated shape and to the others.
 const maxNoveltySize = 16 << 20
 
 // findCauses groups the first block of added, after its readPage, by what no flow of baseline has.
 func (r *reader) findCauses(
 	ctx context.Context, added *changeList, current, baseline model.TimeRange,
 ) ([]api.Cause, error) {
-	keys := listNewestKeys(takePrefix(added.top.listItems(), rankedBlockSize))
-	if len(keys) == 0 || baseline.From == baseline.To {
+	flows := takePrefix(added.top.listItems(), rankedBlockSize)
+	if len(flows) == 0 || baseline.From == baseline.To {
 		return []api.Cause{}, nil
 	}
 	var analysis shape.NoveltyAnalysis
-	totalSize, analysedCount := 0, 0
-	defer func() { r.freeMemory(totalSize) }()
-	err := r.visitKeys(ctx, keys, registry.HeaderOnly, func(record *registry.Record) error {
-		if totalSize > maxNoveltySize {
-			return errScanDone
-		}
-		flow, err := new(shape.Decoder).Decode(record.Shape)
-		if err != nil {
-			return err
-		}
-		analysedCount++
-		size := 4*len(record.Shape) + analysis.AddNewFlow(flow)
-		totalSize += size
-		return r.retainMemory(ctx, size)
-	})
-	if err != nil && !errors.Is(err, errScanDone) {
+	analysed, size, err := r.addNewFlows(ctx, &analysis, flows)
+	defer r.freeMemory(size)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.markKnownFeatures(ctx, &analysis, baseline); err != nil {
 		return nil, err
 	}
-	if err := r.compareAmbiguousFlows(ctx, &analysis, keys, baseline); err != nil {
+	omissions := analysis.NewOmissionFilter(r.state.AllowsFormat(model.FormatVersion5))
+	if err := r.markOmittedFeatures(ctx, &analysis, omissions, baseline); err != nil {
 		return nil, err
 	}
-	traceCounts, err := r.countTraces(ctx, added.top.listItems()[:analysedCount], current)
+	keys := listNewestKeys(analysed)
+	if err := r.compareAmbiguousFlows(ctx, &analysis, omissions, keys, baseline); err != nil {
+		return nil, err
+	}
+	traceCounts, err := r.countTraces(ctx, analysed, current)
 	if err != nil {
 		return nil, err
 	}
-	var causes []api.Cause
+	causes := []api.Cause{}
 	for _, novelty := range analysis.ListNovelties() {
 		cause := api.Cause{
 			Kind: string(novelty.Kind), Service: novelty.Label.Service, Name: novelty.Label.Name,
@@ -66,6 +60,56 @@ func (r *reader) findCauses(
 		causes = append(causes, cause)
 	}
 	return causes, nil
+}
+
+// addNewFlows adds those of flows that fit in maxNoveltySize and in one shape to analysis, and returns them. It retains
+// totalSize bytes, also if it fails.
+func (r *reader) addNewFlows(
+	ctx context.Context, analysis *shape.NoveltyAnalysis, flows []presence,
+) (analysed []presence, totalSize int, err error) {
+	completedSize := 0
+	err = r.visitKeys(ctx, listNewestKeys(flows), registry.HeaderOnly, func(record *registry.Record) error {
+		current := flows[0]
+		if flows = flows[1:]; totalSize-completedSize > maxNoveltySize {
+			return errScanDone
+		}
+		flow, err := new(shape.Decoder).Decode(record.Shape)
+		if err != nil {
+			return err
+		}
+		size, isTruncated := 4*len(record.Shape), flow.IsTruncated()
+		if isTruncated {
+			if completedSize > maxNoveltySize {
+				return nil
+			}
+			if flow, err = r.readCompletedShape(ctx, record.Key, flow); flow == nil || err != nil {
+				return err
+			}
+			size = flow.GetLabelSize()
+		}
+		if size += analysis.AddNewFlow(flow); isTruncated {
+			completedSize += size
+		}
+		analysed, totalSize = append(analysed, current), totalSize+size
+		return r.retainMemory(ctx, size)
+	})
+	if errors.Is(err, errScanDone) {
+		err = nil
+	}
+	return analysed, totalSize, err
+}
+
+// readCompletedShape returns nil if the representative of the record at key is too large for one shape.
+func (r *reader) readCompletedShape(
+	ctx context.Context, key registry.RecordKey, stored *shape.Shape,
+) (completed *shape.Shape, err error) {
+	err = r.visitCompletedShapes(ctx, []registry.RecordKey{key}, []time.Duration{stored.DurationThreshold},
+		func(_ int, whole *shape.Shape, isPart bool) {
+			if !isPart {
+				completed = new(*whole) // A copy does not keep the spans in memory.
+			}
+		})
+	return completed, err
 }
 
 // countTraces returns the number of traces of each of flows in buckets.
@@ -96,7 +140,8 @@ func (r *reader) countTraces(
 // compareAmbiguousFlows reads the representatives of the new flows whose shapes do not show how they differ from a
 // flow of baseline. keys is parallel to the flows of analysis.
 func (r *reader) compareAmbiguousFlows(
-	ctx context.Context, analysis *shape.NoveltyAnalysis, keys []registry.RecordKey, baseline model.TimeRange,
+	ctx context.Context, analysis *shape.NoveltyAnalysis, omissions shape.OmissionFilter, keys []registry.RecordKey,
+	baseline model.TimeRange,
 ) error {
 	ambiguous := analysis.ListAmbiguousFlows()
 	if len(ambiguous) == 0 {
@@ -106,16 +151,19 @@ func (r *reader) compareAmbiguousFlows(
 		index int
 		known registry.RecordKey
 	}
-	listPairs := func(_ context.Context, flows decodedFlows) (pairs []pair, _ error) {
+	isSelected := func(_ *shapedFlow, stored *shape.Shape) bool {
+		return !stored.IsTruncated() || omissions.MatchesShape(stored)
+	}
+	listPairs := func(ctx context.Context, flows decodedFlows) (pairs []pair, err error) {
 		var hasher shape.Hasher
-		for flow, decoded := range flows {
-			for _, index := range ambiguous[hasher.HashStructure(decoded)] {
-				if flow.Fingerprint != keys[index].Fingerprint && len(pairs) < pageMemory/entryMemory {
+		err = r.visitCompletedFlows(ctx, flows, isSelected, func(flow *shapedFlow, whole *shape.Shape, isPart bool) {
+			for _, index := range ambiguous[hasher.HashStructure(whole)] {
+				if !isPart && flow.Fingerprint != keys[index].Fingerprint && len(pairs) < pageMemory/entryMemory {
 					pairs = append(pairs, pair{index, flow.newest})
 				}
 			}
-		}
-		return pairs, nil
+		})
+		return pairs, err
 	}
 	known := map[int]registry.RecordKey{}
 	err := scanShapes(ctx, r, baseline, listPairs, func(found pair) error {
@@ -182,6 +230,34 @@ func (r *reader) markKnownFeatures(
 		}
 		return search.Found, nil
 	}, markKnown)
+}
+
+// markOmittedFeatures is markKnownFeatures for the spans that the shapes which omissions matches lack.
+func (r *reader) markOmittedFeatures(
+	ctx context.Context, analysis *shape.NoveltyAnalysis, omissions shape.OmissionFilter, baseline model.TimeRange,
+) error {
+	if len(omissions) == 0 {
+		return nil
+	}
+	features := analysis.ListUnknownFeatures()
+	isSelected := func(flow *shapedFlow, stored *shape.Shape) bool {
+		return flow.IsKnownBefore(baseline.To) && omissions.MatchesShape(stored)
+	}
+	findFeatures := func(ctx context.Context, flows decodedFlows) ([]uint64, error) {
+		search := shape.NewFeatureSearch(features)
+		err := r.visitCompletedFlows(ctx, flows, isSelected, func(_ *shapedFlow, whole *shape.Shape, isPart bool) {
+			if isPart {
+				search.AddPart(whole)
+			} else {
+				search.AddFlow(whole)
+			}
+		})
+		return search.Found, err
+	}
+	return scanShapes(ctx, r, baseline, findFeatures, func(feature uint64) error {
+		analysis.MarkKnown(feature)
+		return nil
+	})
 }
 
 func describeNovelty(novelty *shape.Novelty) string {

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
 )
 
@@ -73,16 +74,7 @@ func (r *reader) findShifts(
 	spareUnits := min(recordCount*typicalComparisonSize/collectedUnitSize, maxSpareUnits)
 	spareSize := collectedUnitSize * r.account.ReserveSpare(collectedUnitSize, spareUnits)
 	defer r.account.Release(int64(spareSize))
-	starts := slices.Concat(currentStarts, baselineStarts)
-	hasBands := slices.ContainsFunc(starts, func(start model.Time) bool {
-		return len(r.state.Identity.GetRules(start).DurationThresholds) > 0
-	})
-	scanBuckets := func(collector *durationCollector) (err error) {
-		for index := 0; index < len(starts) && err == nil; index++ {
-			err = r.collectDurations(ctx, collector, &selection.labels, starts[index], index < len(currentStarts), hasBands)
-		}
-		return err
-	}
+	scanBuckets := r.newDurationScan(ctx, &selection.labels, currentStarts, baselineStarts)
 	shifts := topList[shift]{limit: selection.offset + selection.limit, compare: compareShifts}
 	err = visitComparisons(collectedUnitSize+spareSize, scanBuckets, func(comparison *durationComparison) error {
 		found, isShifted := comparison.findShift()
@@ -111,6 +103,36 @@ func (r *reader) findShifts(
 		}
 	}
 	return shifted, shifts.count, err
+}
+
+// newDurationScan returns the scan of visitComparisons for the buckets of two ranges.
+func (r *reader) newDurationScan(
+	ctx context.Context, labels *shape.Filter, currentStarts, baselineStarts []model.Time,
+) func(*durationCollector) error {
+	starts := slices.Concat(currentStarts, baselineStarts)
+	hasBands := slices.ContainsFunc(starts, func(start model.Time) bool {
+		return len(r.state.Identity.GetRules(start).DurationThresholds) > 0
+	})
+	aliases := bandAliases{}
+	return func(collector *durationCollector) error {
+		for index := 0; index < len(starts); index++ {
+			unaliased, err := r.collectDurations(
+				ctx, collector, labels, aliases, starts[index], index < len(currentStarts), hasBands)
+			for _, key := range unaliased {
+				if _, hasAlias := aliases[key.Fingerprint]; !hasAlias && err == nil {
+					err = r.addBandAliases(ctx, aliases, key)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			if len(unaliased) > 0 { // The new aliases can apply to any record so far.
+				clear(collector.comparisons)
+				collector.size, index = 0, -1
+			}
+		}
+		return nil
+	}
 }
 
 // compareShifts puts slower flows first, and then those with more traces.

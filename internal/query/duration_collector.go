@@ -91,10 +91,12 @@ func visitComparisons(maxSize int, scan func(*durationCollector) error, visit fu
 }
 
 // collectDurations adds the records of the bucket at start that match labels. If hasBands, their key is the hash of
-// their structure, and otherwise a part of their fingerprint.
+// their structure or their alias, and otherwise a part of their fingerprint. It returns the records that lack an alias
+// although they need one.
 func (r *reader) collectDurations(
-	ctx context.Context, collector *durationCollector, labels *shape.Filter, start model.Time, isCurrent, hasBands bool,
-) error {
+	ctx context.Context, collector *durationCollector, labels *shape.Filter, aliases bandAliases, start model.Time,
+	isCurrent, hasBands bool,
+) (unaliased []registry.RecordKey, _ error) {
 	query := registry.RecordQuery{Bucket: start, MinTraceCount: minComparedCount}
 	if !isCurrent {
 		labels = new(shape.Filter) // The collector has only the flows that match.
@@ -103,10 +105,13 @@ func (r *reader) collectDurations(
 		query.Detail = registry.WithoutShape
 	}
 	hashPage := func(ctx context.Context, page []*registry.Record) ([]hashedRecord, error) {
-		return r.hashRecords(ctx, page, hasBands)
+		return r.hashRecords(ctx, page, aliases, hasBands)
 	}
 	source := convertPages(r.newRecordSource(query), hashPage)
 	err := scanShards(ctx, r, orderedScan, source, func(hashed hashedRecord) error {
+		if hashed.needsAlias {
+			unaliased = append(unaliased, hashed.record.Key)
+		}
 		isMatch, err := r.matchLabels(ctx, labels, hashed.record.Key, hashed.record.Shape)
 		if isMatch {
 			collector.addRecord(hashed.key, hashed.record, isCurrent)
@@ -114,19 +119,21 @@ func (r *reader) collectDurations(
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return r.confirmRetained(ctx, start)
+	return unaliased, r.confirmRetained(ctx, start)
 }
 
 type hashedRecord struct {
 	key    uint64
 	record *registry.Record
+	// needsAlias is true if the representative is too large for one shape, so that key is not valid.
+	needsAlias bool
 }
 
 // hashRecords omits the records that are not compared. records are in one shard. It is safe for concurrent use.
 func (r *reader) hashRecords(
-	ctx context.Context, records []*registry.Record, hasBands bool,
+	ctx context.Context, records []*registry.Record, aliases bandAliases, hasBands bool,
 ) (hashed []hashedRecord, err error) {
 	var truncatedKeys []registry.RecordKey
 	var truncatedIndexes []int
@@ -137,7 +144,9 @@ func (r *reader) hashRecords(
 			continue
 		}
 		key := getFingerprintPrefix(record.Key)
-		if hasBands {
+		if alias, hasAlias := aliases[record.Key.Fingerprint]; hasAlias {
+			key = alias
+		} else if hasBands {
 			r.handler.config.Gate.YieldToRequests()
 			flow, err := decoder.Decode(record.Shape)
 			if err != nil {
@@ -150,15 +159,11 @@ func (r *reader) hashRecords(
 				key = hasher.HashStructure(flow)
 			}
 		}
-		hashed = append(hashed, hashedRecord{key, record})
+		hashed = append(hashed, hashedRecord{key: key, record: record})
 	}
-	isVisited := make([]bool, len(truncatedKeys))
-	return hashed, r.visitRebuiltShapes(ctx, truncatedKeys, false, func(index int, whole *shape.Shape) {
-		key := hasher.HashStructure(whole)
-		if isVisited[index] {
-			key = getFingerprintPrefix(truncatedKeys[index]) // The traces of one flow are divided into different parts.
-		}
-		hashed[truncatedIndexes[index]].key, isVisited[index] = key, true
+	return hashed, r.visitRebuiltShapes(ctx, truncatedKeys, false, func(index int, whole *shape.Shape, isPart bool) {
+		result := &hashed[truncatedIndexes[index]]
+		result.key, result.needsAlias = hasher.HashStructure(whole), isPart
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -37,12 +38,14 @@ func (r *reader) omitsLabels(stored *shape.Shape, bucket model.Time) bool {
 func (r *reader) visitWholeShapes(
 	ctx context.Context, keys []registry.RecordKey, visit func(index int, whole *shape.Shape),
 ) error {
-	return r.visitRebuiltShapes(ctx, keys, true, visit)
+	return r.visitRebuiltShapes(ctx, keys, true, func(index int, whole *shape.Shape, _ bool) { visit(index, whole) })
 }
 
 // visitRebuiltShapes is visitWholeShapes. Without keepsIgnored, it omits ignored spans as a stored shape does.
+// isPart is true for each of several shapes of one trace.
 func (r *reader) visitRebuiltShapes(
-	ctx context.Context, keys []registry.RecordKey, keepsIgnored bool, visit func(index int, whole *shape.Shape),
+	ctx context.Context, keys []registry.RecordKey, keepsIgnored bool,
+	visit func(index int, whole *shape.Shape, isPart bool),
 ) error {
 	if len(keys) == 0 {
 		return nil
@@ -52,10 +55,11 @@ func (r *reader) visitRebuiltShapes(
 	return r.Registry.VisitRepresentatives(ctx, keys, func(index int, start model.Time, trace otlp.StoredTrace) error {
 		var spans []otlp.SpanDescription
 		var reservedSize int64
+		isPart := false
 		rules := r.state.Identity.GetRules(start)
 		flushSpans := func() {
 			if len(spans) > 0 {
-				visit(index, shape.Build(spans, rules.MaxSiblingCount))
+				visit(index, shape.Build(spans, rules.MaxSiblingCount), isPart)
 			}
 			account.Release(reservedSize)
 			spans, reservedSize = nil, 0
@@ -64,6 +68,7 @@ func (r *reader) visitRebuiltShapes(
 		return trace.VisitParts(maxPartSize, func(part []byte) error {
 			r.handler.config.Gate.YieldToRequests()
 			if r.recordProgress(); reservedSize > maxWholeShapeSize {
+				isPart = true
 				flushSpans()
 			}
 			oldCount, textSize := len(spans), 0
@@ -80,6 +85,7 @@ func (r *reader) visitRebuiltShapes(
 				return err // The memory of the scan's pages covers a small trace.
 			}
 			if min(len(part), textSize) > otlp.MaxRequestSize {
+				isPart = true
 				flushSpans() // The reservation of VisitParts covers these strings, and leaves no memory for another.
 				return err
 			}
@@ -104,4 +110,41 @@ func (r *reader) visitWholeFlows(ctx context.Context, flows decodedFlows, visit 
 		}
 	}
 	return r.visitWholeShapes(ctx, keys, func(index int, whole *shape.Shape) { visit(omitting[index], whole) })
+}
+
+// visitCompletedShapes passes the stored shape of each of keys, as it would be without its size limit, to visit.
+// thresholds has their Shape.DurationThreshold. See visitRebuiltShapes.
+func (r *reader) visitCompletedShapes(
+	ctx context.Context, keys []registry.RecordKey, thresholds []time.Duration,
+	visit func(index int, whole *shape.Shape, isPart bool),
+) error {
+	return r.visitRebuiltShapes(ctx, keys, false, func(index int, whole *shape.Shape, isPart bool) {
+		whole.DurationThreshold = thresholds[index]
+		whole.CutStrings()
+		visit(index, whole, isPart)
+	})
+}
+
+// visitCompletedFlows is visitCompletedShapes for the selected flows, of which it reads only those with a truncated
+// shape. It is safe for concurrent use.
+func (r *reader) visitCompletedFlows(
+	ctx context.Context, flows decodedFlows, isSelected func(*shapedFlow, *shape.Shape) bool,
+	visit func(flow *shapedFlow, whole *shape.Shape, isPart bool),
+) error {
+	var truncated []*shapedFlow
+	var keys []registry.RecordKey
+	var thresholds []time.Duration
+	for flow, stored := range flows {
+		switch {
+		case !isSelected(flow, stored):
+		case stored.IsTruncated():
+			truncated, keys = append(truncated, flow), append(keys, flow.newest)
+			thresholds = append(thresholds, stored.DurationThreshold)
+		default:
+			visit(flow, stored, false)
+		}
+	}
+	return r.visitCompletedShapes(ctx, keys, thresholds, func(index int, whole *shape.Shape, isPart bool) {
+		visit(truncated[index], whole, isPart)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -112,11 +113,21 @@ func (h *Hasher) Compute(spans []summary.Span, rules *model.IdentityRules) Shape
 	case orphanCount == 1:
 		shape.Duration, shape.HasExternalParent = h.describeOnlyOrphan(spans)
 	}
+	shape.Fingerprint = hash.getFingerprint()
 	if shape.DurationBand = rules.FindDurationBand(shape.Duration); shape.DurationBand > 0 {
-		hash = hashWords(durationBandDomain, uint64(rules.GetBandThreshold(shape.DurationBand)), hash)
+		shape.Fingerprint = AddBand(shape.Fingerprint, rules.GetBandThreshold(shape.DurationBand))
 	}
-	shape.Fingerprint = xxh3.Uint128{Hi: hash.high, Lo: hash.low}.Bytes()
 	return shape
+}
+
+// AddBand returns the fingerprint in the duration band from threshold of the flow that has base in the first band.
+func AddBand(base model.Fingerprint, threshold time.Duration) model.Fingerprint {
+	hash := digest{high: binary.BigEndian.Uint64(base[:8]), low: binary.BigEndian.Uint64(base[8:])}
+	return hashWords(durationBandDomain, uint64(threshold), hash).getFingerprint()
+}
+
+func (d digest) getFingerprint() model.Fingerprint {
+	return xxh3.Uint128{Hi: d.high, Lo: d.low}.Bytes()
 }
 
 func (h *Hasher) findLongestRoot(spans []summary.Span) (duration model.DurationCode) {

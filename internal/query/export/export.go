@@ -247,7 +247,8 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 		ctx, cancel = context.WithDeadline(ctx, retryAt)
 		defer cancel()
 	}
-	if slices.ContainsFunc(w.pending, func(trace *pendingTrace) bool { return trace.standby != nil || trace.isUnsettled }) {
+	needsPolling := func(trace *pendingTrace) bool { return trace.standby != nil || trace.isUnsettled }
+	if slices.ContainsFunc(w.pending, needsPolling) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, standbyPollInterval)
 		defer cancel()

@@ -78,10 +78,7 @@ func (s *Shape) appendNodes(output []byte, sizeLimit int) (_ []byte, nodeCount i
 			return
 		}
 		known = append(known, text)
-		if len(text) > maxStringSize {
-			text = strings.ToValidUTF8(text[:maxStringSize], "") + "…"
-		}
-		output = appendNewString(output, text)
+		output = appendNewString(output, cutString(text))
 	}
 	labelCount := 0
 	for _, node := range s.Nodes {
@@ -198,4 +195,23 @@ func (d *Decoder) readNumber() int {
 	}
 	d.unread = d.unread[size:]
 	return int(number)
+}
+
+func cutString(text string) string {
+	if len(text) > maxStringSize {
+		return strings.ToValidUTF8(text[:maxStringSize], "") + "…"
+	}
+	return text
+}
+
+// CutStrings cuts the strings of s as the encoding does. Its labels then share no memory with their spans.
+func (s *Shape) CutStrings() {
+	copyString := func(text string) string { return strings.Clone(cutString(text)) }
+	for index, label := range s.Labels {
+		label.Service, label.Name, label.Tags = copyString(label.Service), copyString(label.Name), slices.Clone(label.Tags)
+		for position, tag := range label.Tags {
+			label.Tags[position] = otlp.Tag{Key: copyString(tag.Key), Value: copyString(tag.Value)}
+		}
+		s.Labels[index] = label
+	}
 }

@@ -19,6 +19,8 @@ type flowFeatures struct {
 	structure, unrepeated uint64
 	// banded is structure with the duration band. Nodes before format version 5 never find it.
 	banded uint64
+	// A truncated shape has omissions instead of the three hashes of its structure.
+	omissions []uint64
 }
 
 // findFeatures returns a result that is valid until the next call.
@@ -27,6 +29,7 @@ func (finder *featureFinder) findFeatures(flow *Shape) *flowFeatures {
 	f.structure, f.labels, f.calls = finder.hasher.HashStructure(flow), f.labels[:0], f.calls[:0]
 	f.unrepeated = model.MixBits(finder.hasher.hashForest(flow, finder.hasher.labelHashes, 1))
 	f.banded = model.MixBits(f.structure+flow.hashBand()) + 1
+	f.omissions = appendOmissionFeatures(f.omissions[:0], flow)
 	for _, node := range flow.Nodes {
 		// A known label is no new call at the top level.
 		label := finder.hasher.labelHashes[node.Label]
@@ -40,7 +43,11 @@ func (finder *featureFinder) findFeatures(flow *Shape) *flowFeatures {
 }
 
 func (f *flowFeatures) visitHashes(visit func(hash uint64)) {
-	for _, hashes := range [...][]uint64{f.labels, f.calls, {f.structure, f.unrepeated, f.banded}} {
+	structures := []uint64{f.structure, f.unrepeated, f.banded}
+	if len(f.omissions) > 0 {
+		structures = f.omissions
+	}
+	for _, hashes := range [...][]uint64{f.labels, f.calls, structures} {
 		for _, hash := range hashes {
 			visit(hash)
 		}
@@ -66,9 +73,25 @@ func NewFeatureSearch(features []uint64) *FeatureSearch {
 
 // AddFlow adds the sought features of flow to s.Found.
 func (s *FeatureSearch) AddFlow(flow *Shape) {
-	s.finder.findFeatures(flow).visitHashes(func(feature uint64) {
-		if s.isSought[feature] {
-			s.isSought[feature], s.Found = false, append(s.Found, feature)
+	s.finder.findFeatures(flow).visitHashes(s.addFeature)
+}
+
+// AddPart is AddFlow for the shape of some spans of a flow, which lacks the calls between its spans and the others.
+func (s *FeatureSearch) AddPart(part *Shape) {
+	features := s.finder.findFeatures(part)
+	for index, node := range part.Nodes {
+		s.addFeature(features.labels[index])
+		if s.addFeature(features.calls[index]); node.Parent < 0 {
+			s.addFeature(hashPartRoot(features.labels[index]))
 		}
-	})
+	}
+}
+
+// hashPartRoot returns the feature of a label that is at the top level of a part. It is never exchanged.
+func hashPartRoot(label uint64) uint64 { return model.MixBits(label) + 1 }
+
+func (s *FeatureSearch) addFeature(feature uint64) {
+	if s.isSought[feature] {
+		s.isSought[feature], s.Found = false, append(s.Found, feature)
+	}
 }

@@ -49,29 +49,47 @@ type NoveltyAnalysis struct {
 	compared map[int][]Novelty
 }
 
-// AddNewFlow keeps flow, and returns the approximate bytes that the analysis needs for it.
+// AddNewFlow keeps flow, which should not be truncated, and returns the approximate bytes that the analysis needs
+// for it.
 func (a *NoveltyAnalysis) AddNewFlow(flow *Shape) (size int) {
 	if a.isKnown == nil {
 		a.isKnown, a.compared = map[uint64]bool{}, map[int][]Novelty{}
 	}
 	a.flows = append(a.flows, flow)
 	a.finder.findFeatures(flow).visitHashes(func(feature uint64) { a.isKnown[feature] = false })
+	a.visitRelevantOmissions(flow, func(feature uint64) { a.isKnown[feature] = false })
 	return 4 * entrySize * len(flow.Nodes)
 }
 
 // ListFeatures returns the features of the new flows.
 func (a *NoveltyAnalysis) ListFeatures() []uint64 { return slices.Collect(maps.Keys(a.isKnown)) }
 
+// ListUnknownFeatures returns the unmarked features of the new flows, with those that FeatureSearch.AddPart can find.
+func (a *NoveltyAnalysis) ListUnknownFeatures() (unknown []uint64) {
+	for feature, isKnown := range a.isKnown {
+		if !isKnown {
+			unknown = append(unknown, feature)
+		}
+	}
+	for _, flow := range a.flows {
+		for _, label := range flow.hashLabels(nil) {
+			unknown = append(unknown, hashPartRoot(label))
+		}
+	}
+	slices.Sort(unknown)
+	return slices.Compact(unknown)
+}
+
 // MarkKnown records that a known flow has feature.
 func (a *NoveltyAnalysis) MarkKnown(feature uint64) { a.isKnown[feature] = true }
 
-// ListAmbiguousFlows returns the indexes of the new flows whose stored shapes equal that of a known flow, by
+// ListAmbiguousFlows returns the indexes of the new flows whose shapes equal that of a known flow, by
 // Hasher.HashStructure. They differ in what a shape omits.
 func (a *NoveltyAnalysis) ListAmbiguousFlows() map[uint64][]int {
 	ambiguous := map[uint64][]int{}
 	for index, flow := range a.flows {
 		features := a.finder.findFeatures(flow)
-		if a.isKnown[features.banded] || flow.IsTruncated() && a.isKnown[features.structure] {
+		if a.isKnown[features.banded] {
 			ambiguous[features.structure] = append(ambiguous[features.structure], index)
 		}
 	}
@@ -79,9 +97,13 @@ func (a *NoveltyAnalysis) ListAmbiguousFlows() map[uint64][]int {
 }
 
 // CompareWhole takes the causes of the ambiguous flow at index from current and known, the results of
-// Builder.BuildWithIdentities for it and for the flow with the same stored shape.
+// Builder.BuildWithIdentities for it and for the flow with the same shape. If one is truncated, the flow has no cause.
 func (a *NoveltyAnalysis) CompareWhole(index int, current, known *Shape) {
 	const maxCandidateCount = 8
+	if current.IsTruncated() || known.IsTruncated() {
+		a.compared[index] = nil
+		return
+	}
 	var pair NoveltyAnalysis
 	pair.AddNewFlow(current)
 	pair.finder.findFeatures(known).visitHashes(pair.MarkKnown)
@@ -90,13 +112,13 @@ func (a *NoveltyAnalysis) CompareWhole(index int, current, known *Shape) {
 }
 
 // ListNovelties assigns each new flow to that of its possible causes which most flows have. It returns the causes by
-// descending number of flows.
+// descending number of flows. It omits the flows whose causes are uncertain.
 func (a *NoveltyAnalysis) ListNovelties() []*Novelty {
 	candidates, flowCounts := make([][]uint64, len(a.flows)), map[uint64]int{}
 	novelties := map[uint64]*Novelty{}
 	for index, flow := range a.flows {
-		possible := a.compared[index]
-		if possible == nil {
+		possible, isCompared := a.compared[index]
+		if !isCompared {
 			possible = a.listCandidates(flow)
 		}
 		for _, novelty := range possible {
@@ -107,6 +129,9 @@ func (a *NoveltyAnalysis) ListNovelties() []*Novelty {
 		}
 	}
 	for index, keys := range candidates {
+		if len(keys) == 0 {
+			continue
+		}
 		key := slices.MaxFunc(keys, func(left, right uint64) int {
 			return cmp.Or(flowCounts[left]-flowCounts[right], cmp.Compare(left, right))
 		})
@@ -123,27 +148,35 @@ func (n *Novelty) getKey() uint64 {
 	return label + n.Parent.hashOperation()
 }
 
-// listCandidates returns at least one possible cause of flow.
+// listCandidates returns the possible causes of flow, or none if they depend on a known flow that came in parts.
 func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 	features := a.finder.findFeatures(flow)
 	if candidates = a.listLabelCandidates(flow, features); len(candidates) > 0 {
 		return candidates
 	}
+	isPartRoot := func(index int) bool { return a.isKnown[hashPartRoot(features.labels[index])] }
+	hasUncertainCall := false
 	for index, node := range flow.Nodes {
-		if !a.isKnown[features.calls[index]] {
+		switch {
+		case a.isKnown[features.calls[index]]:
+		case isPartRoot(index):
+			hasUncertainCall = true
+		default:
 			candidates = append(candidates,
 				Novelty{Kind: CallNovelty, Label: *flow.getLabel(index), Parent: *flow.getLabel(node.Parent)})
 		}
 	}
 	root := Novelty{Kind: CombinationNovelty, Label: Label{Service: flow.GetRoot().Service, Name: flow.GetRoot().Name}}
 	switch {
-	case len(candidates) > 0:
+	case len(candidates) > 0 || hasUncertainCall:
 		return candidates
-	case a.isKnown[features.banded] || flow.IsTruncated():
+	case a.isKnown[features.banded]:
 	case a.isKnown[features.structure]:
 		root.Kind, root.Threshold = DurationNovelty, flow.DurationThreshold
 	case a.isKnown[features.unrepeated]:
 		root.Kind = RepetitionNovelty
+	case len(flow.Nodes) > 0 && isPartRoot(0):
+		return nil
 	}
 	return []Novelty{root}
 }

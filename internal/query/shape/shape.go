@@ -63,6 +63,17 @@ func (s *Shape) HasCutString() bool {
 	})
 }
 
+// GetLabelSize returns the approximate bytes of s.Labels.
+func (s *Shape) GetLabelSize() (size int) {
+	for _, label := range s.Labels {
+		size += 2*entrySize + len(label.Service) + len(label.Name)
+		for _, tag := range label.Tags {
+			size += entrySize + len(tag.Key) + len(tag.Value)
+		}
+	}
+	return size
+}
+
 func (s *Shape) getLabel(node int) *Label { return &s.Labels[s.Nodes[node].Label] }
 
 // GetRoot returns the label of the first root or, without one, of the first orphan.

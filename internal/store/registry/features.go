@@ -29,10 +29,13 @@ func (s *Snapshot) findFeatures(rows scan) page[uint64] {
 		return page[uint64]{}
 	}
 	search := shape.NewFeatureSearch(rows.Sought.Features)
-	isKnown := func(flow *Flow) bool { return flow.IsAnnounced && flow.FirstWhole < rows.Sought.Buckets.To }
+	isKnown := func(flow *Flow) bool { return flow.IsKnownBefore(rows.Sought.Buckets.To) }
 	next := s.visitFlowShapes(rows, rows.Sought.Buckets, isKnown, search.AddFlow)
 	return page[uint64]{Items: search.Found, Next: next}
 }
+
+// IsKnownBefore reports whether f is announced, and has had an unmarked record before end.
+func (f *Flow) IsKnownBefore(end model.Time) bool { return f.IsAnnounced && f.FirstWhole < end }
 
 func isFlowAnnounced(flow *Flow) bool { return flow.IsAnnounced }
 

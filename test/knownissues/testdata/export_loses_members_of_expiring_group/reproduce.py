@@ -22,8 +22,9 @@ def reproduce_bug(is_control: bool) -> bool:
             for line in response[2].splitlines() if response[0] == 200 else []:
                 readable_ids.update(json.loads(line)["trace_ids"])
             # The representative of "job" has no link, so the repeats join no other group.
-            cluster.send_spans([create_span(create_trace_id(), 1, 0, "worker", "job")])
-            cluster.send_spans([create_span(create_trace_id(), 1, 0, "worker", "job", links=[target_id]) for _ in range(3)])
+            arrival = cluster.send_spans([create_span(create_trace_id(), 1, 0, "worker", "job")])
+            if 2000 < arrival - cluster.get_bucket_start(arrival) < 4500:
+                cluster.send_spans([create_span(create_trace_id(), 1, 0, "worker", "job", links=[target_id]) for _ in range(3)])
             time.sleep(0.2)
         assert len(readable_ids) > 10, readable_ids
         time.sleep(5)
@@ -33,7 +34,7 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(1)
         status = cluster.run_command("status")[1]
         print(f"{len(readable_ids)} readable members, of which the backend lacks {len(undelivered)}\n{status.split('Cluster time')[0]}")
-        return bool(undelivered) or "have not reached the export backend" in status
+        return bool(undelivered) or not is_control and "have not reached the export backend" in status
 
 
 run_reproduction(reproduce_bug)

@@ -1,0 +1,69 @@
+package query
+
+import (
+	"context"
+
+	"flowdedup/internal/assembly/fingerprint"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// bandAliases has the keys of the flows with a representative that is too large for one shape, by the fingerprint of
+// each of their duration bands. They apply to the smaller traces of those flows too.
+type bandAliases map[model.Fingerprint]uint64
+
+// addBandAliases computes the fingerprint that the record at key has without duration thresholds, and adds its bands.
+func (r *reader) addBandAliases(ctx context.Context, aliases bandAliases, key registry.RecordKey) error {
+	record, err := r.readRecord(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer r.freeMemory(record.SpanCount * entryMemory)
+	if err := r.retainMemory(ctx, record.SpanCount*entryMemory); err != nil {
+		return err
+	}
+	trace, err := r.readRepresentative(ctx, record)
+	if err != nil {
+		return err
+	}
+	rules := r.state.Identity.GetRules(record.Representative.Start)
+	spans := make([]summary.Span, 0, record.SpanCount)
+	var describer otlp.Describer
+	err = trace.VisitParts(maxPartSize, func(part []byte) error {
+		r.handler.config.Gate.YieldToRequests()
+		r.recordProgress()
+		return describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) {
+			spans = append(spans, summarizeSpan(span, rules))
+		})
+	})
+	if err != nil {
+		return err
+	}
+	unbanded := *rules
+	unbanded.DurationThresholds = nil
+	base := new(fingerprint.Hasher).Compute(spans, &unbanded).Fingerprint
+	alias := getFingerprintPrefix(registry.RecordKey{Fingerprint: base})
+	aliases[base], aliases[key.Fingerprint] = alias, alias
+	for _, other := range r.state.Identity {
+		for _, threshold := range other.DurationThresholds {
+			aliases[fingerprint.AddBand(base, threshold)] = alias
+		}
+	}
+	return nil
+}
+
+// summarizeSpan sets the fields on which a fingerprint without a duration band depends.
+func summarizeSpan(span *otlp.SpanDescription, rules *model.IdentityRules) summary.Span {
+	result := summary.Span{
+		ID: span.ID, ParentID: span.ParentID, Label: span.Label,
+		TimeDigest: summary.NewTimeDigest(span.StartTime, span.EndTime),
+	}
+	if rules.KeepsIgnoredLabels {
+		result.SetIgnoreFlags(span.IsIgnored, false)
+	} else if span.IsIgnored {
+		result.Label = model.IgnoredLabel
+	}
+	return result
+}
