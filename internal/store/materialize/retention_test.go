@@ -85,7 +85,7 @@ func TestExpiringGroupStopsGrowingAndIsKeptForTheExportUntilATimeout(t *testing.
 		require.Equal(t, 2, f.readGroups()[target.TraceKey].MemberCount)
 		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = origin + bucket })
 		f.WaitUntil("the flush starts", func() bool { return model.Time(flushedBefore.Load()) == origin+bucket })
-		f.runUntil(6 * bucket)
+		f.runUntil(12 * bucket) // The link to an old window waits for as long as its age.
 		memberCount := f.readGroups()[target.TraceKey].MemberCount
 		close(exported)
 		require.Equal(t, 2, memberCount)
