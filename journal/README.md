@@ -213,10 +213,10 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [removed-founders.md](removed-founders.md) | Removed founders that were started again created a second cluster |
 | [restarted-second-cluster.md](restarted-second-cluster.md) | A stopped second cluster returned after `declare-lost` and a restart |
 | [emptied-groups.md](emptied-groups.md) | A group whose replicas were all emptied stopped the cluster without a remedy |
+| [lost-metadata.md](lost-metadata.md) | Restarted survivors could not recover destroyed metadata |
 | [leaderless-first-cluster.md](leaderless-first-cluster.md) | A second cluster outlived `declare-lost` (partly open) |
 | [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |
 | [leader-without-metadata.md](leader-without-metadata.md) | `declare-lost` chose a leader that had no metadata |
-| [unfixed-finds-of-00573ce.md](unfixed-finds-of-00573ce.md) | Seven open bugs of pauses, clocks, destroyed disks and the export |
 | [self-removal.md](self-removal.md) | `node remove` on the node itself succeeded too early |
 | [declare-lost-and-damaged-drills.md](declare-lost-and-damaged-drills.md) | Three bugs of `declare-lost` (one open), and a drill with the original's instance ID |
 | [forced-shard-representatives.md](forced-shard-representatives.md) | A forced shard changed representatives without a mark |

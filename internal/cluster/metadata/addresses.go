@@ -47,13 +47,14 @@ func (s *Service) recordPeerAddress(node model.NodeID, address string, move move
 	s.discoveredAddresses.Store(node, address)
 }
 
-// addDiscoveredPeers returns a copy of state with a member for each node that recordPeerAddress has seen.
+// addDiscoveredPeers returns a copy of state with a member for this node and each that recordPeerAddress has seen.
 func (s *Service) addDiscoveredPeers(state *State) *State {
 	state = state.clone()
 	for key, address := range s.discoveredAddresses.Range {
 		node := key.(model.NodeID)
 		state.Members[node] = &Member{Process: model.Process{Node: node}, Address: address.(string)}
 	}
+	state.Members[s.config.Self.Process.Node] = &s.config.Self
 	return state
 }
 

@@ -92,6 +92,7 @@ func (n *testNode) start() {
 	service, err := New(Config{
 		Host: system, Directory: "/data", Self: n.self, Seeds: n.seeds, CreationDelay: n.creationDelay,
 		Settings: n.settings, ExpectedNodeCount: len(t.nodes), Consensus: groups, Transport: peers, Logger: logger,
+		NonWaitingDisk: system.Disk,
 	})
 	require.NoError(t, err)
 	spanCount, exited := new(atomic.Uint64), make(chan error, 1)

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/cluster/consensus"
@@ -15,6 +16,8 @@ import (
 // Config configures a Service.
 type Config struct {
 	Host host.Host
+	// NonWaitingDisk is Host.Disk, except that a write fails if there is no space.
+	NonWaitingDisk vfs.FS
 	// Directory must exist. The Service stores in it the files that docs/formats/metadata.md describes.
 	Directory string
 	// Self describes this node. Options, IsDown and IsDraining are ignored.

@@ -52,7 +52,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 	response := &discoverResponse{
 		Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load(),
 		InstanceID: s.config.Transport.GetClusterID(), moveStatus: s.getMoveStatus(), HasLeader: s.hasLeaderContact(),
-		JoinedAt: s.getJoinTime(), AddressSince: model.Time(s.addressSince.Load()),
+		JoinedAt: s.getJoinTime(), AddressSince: model.Time(s.addressSince.Load()), CopyVersion: s.getStartCopy().Version,
 	}
 	if request.Subject != "" {
 		s.answerRestoreCheck(request, response)

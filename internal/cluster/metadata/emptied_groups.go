@@ -73,18 +73,22 @@ func (s *Service) restartEmptiedGroups(ctx context.Context, nodes []model.NodeID
 		}
 	}
 	// A group without voters continues from any member that has a replica, and needs the responses of all.
-	forceEmptied := func(id consensus.GroupID) error {
+	forceEmptied := func(state *State, id consensus.GroupID) error {
 		return s.forceGroup(ctx, state, id, &Group{Founders: state.MetadataGroup.Founders}, nil)
 	}
 	if groups[0].ID == consensus.MetadataGroup {
-		return forceEmptied(consensus.MetadataGroup)
+		state, err := s.substituteStateCopy(ctx, state, nil)
+		if err != nil {
+			return err
+		}
+		return forceEmptied(state, consensus.MetadataGroup)
 	}
 	if err := s.AddLoss(ctx, model.TimeRange{From: state.Settings.Origin, To: s.GetTime() + 1}); err != nil {
 		return err
 	}
 	var shards errgroup.Group
 	for _, group := range groups {
-		shards.Go(func() error { return forceEmptied(group.ID) })
+		shards.Go(func() error { return forceEmptied(state, group.ID) })
 	}
 	return shards.Wait()
 }

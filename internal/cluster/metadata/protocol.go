@@ -83,6 +83,8 @@ type discoverResponse struct {
 	JoinedAt model.Time `cbor:",omitempty"`
 	// AddressSince is that of the node's location. It is zero until the process has joined.
 	AddressSince model.Time `cbor:",omitempty"`
+	// CopyVersion is the Version of the response to stateCopyMethod.
+	CopyVersion uint64 `cbor:",omitempty"`
 
 	// calledAddress is set by the caller.
 	calledAddress string
@@ -273,6 +275,9 @@ func (s *Service) registerHandlers() {
 	})
 	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {
 		return &snapshotResponse{Snapshot: encodeSnapshot(s.GetState())}, nil
+	})
+	stateCopyMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*stateCopy, error) {
+		return s.getStartCopy(), nil
 	})
 	handleOnLeader(s, heartbeatMethod, (*leader).handleHeartbeat)
 	handleOnLeader(s, operationMethod, (*leader).handleOperation)

@@ -94,23 +94,12 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 	if state.Version == 0 {
 		state = s.addDiscoveredPeers(state)
 	}
-	for {
-		pings := s.pingMembers(ctx, s.locateMembers(state).listMembers(), recoveryTimeout)
-		if len(pings) == 0 {
-			return errors.New("no member is reachable")
-		}
-		newest := slices.MaxFunc(pings, func(a, b *pingResponse) int { return cmp.Compare(a.Version, b.Version) })
-		if newest.Version <= state.Version {
-			break
-		}
-		peer := s.locateMembers(state).GetPeer(newest.Process.Node)
-		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
-		if err != nil {
-			return err
-		}
-		if state, err = applyDeltas(state, response.Snapshot); err != nil {
-			return err
-		}
+	state, err := s.fetchNewestState(ctx, state)
+	if err == nil && state.Version == 0 && s.machine.isRecoveryNeeded() {
+		state, err = s.recoverStateFromCopy(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	if state.Version == 0 {
 		return errNoState
@@ -122,6 +111,28 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 	state.Version += recoveryVersionGap
 	state.LastStreamID += recoveryStreamIDGap
 	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+}
+
+// fetchNewestState returns the newest state of the running members, or state if none is newer.
+func (s *Service) fetchNewestState(ctx context.Context, state *State) (*State, error) {
+	for {
+		pings := s.pingMembers(ctx, s.locateMembers(state).listMembers(), recoveryTimeout)
+		if len(pings) == 0 {
+			return nil, errors.New("no member is reachable")
+		}
+		newest := slices.MaxFunc(pings, func(a, b *pingResponse) int { return cmp.Compare(a.Version, b.Version) })
+		if newest.Version <= state.Version {
+			return state, nil
+		}
+		peer := s.locateMembers(state).GetPeer(newest.Process.Node)
+		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
+		if err != nil {
+			return nil, err
+		}
+		if state, err = applyDeltas(state, response.Snapshot); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
@@ -142,7 +153,7 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		}
 		s.runDiscoveryRound(ctx, false) // It finds the members that have just moved.
 	}
-	moved := s.listAnnouncements()
+	moved, hasOnlyCopy := s.listAnnouncements(), s.GetState().Version == 0 && s.startCopy.Load() != nil
 	if err := s.recoverMetadataGroup(ctx, nodes); errors.Is(err, errNodeRunning) {
 		return s.restartEmptiedGroups(ctx, nodes, err)
 	} else if err != nil {
@@ -160,6 +171,14 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	// A node that has moved joins only once its old address is fenced, which a change of leader delays.
 	if err != nil && !state.hasAddresses(moved) && ctx.Err() == nil {
 		s.waitForRegistrations(ctx, moved)
+		state = s.GetState()
+		err = s.forceShards(ctx, state, nodes)
+	}
+	// Members that have restarted too may know only lost nodes, and join once the leader has marked them down.
+	for start := time.Now(); err != nil && hasOnlyCopy && time.Since(start) < registrationTimeout; {
+		if host.Sleep(ctx, retryDelay) != nil {
+			break
+		}
 		state = s.GetState()
 		err = s.forceShards(ctx, state, nodes)
 	}
@@ -211,7 +230,11 @@ func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID)
 		state = record.buildState()
 	}
 	startVersion := s.GetState().Version
-	err := s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost)
+	state, err := s.substituteStateCopy(ctx, state, lost)
+	if err != nil {
+		return err
+	}
+	err = s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost)
 	// A leader may have been elected meanwhile, while state had the previous addresses of its voters.
 	if err != nil && (s.GetState().Version == startVersion || !s.hasLeaderContact()) {
 		return err
@@ -343,7 +366,7 @@ func (s *Service) forceGroup(
 	case len(group.Founders) == 0:
 		return nil
 	case survivorCount == 0 && state.Version == 0:
-		return fmt.Errorf("%w: this node has no copy of the metadata: use a node that has kept running", ErrRejected)
+		return fmt.Errorf("%w: this node has no copy of the metadata: use another node", ErrRejected)
 	case survivorCount == 0:
 		members = slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
 	}

@@ -206,15 +206,8 @@ func (s *Service) waitForSecondClusterExit(ctx context.Context, nodes []model.No
 // findSecondClusterNode returns one of nodes for which shouldStopNode is true once they are marked down, or "".
 func (s *Service) findSecondClusterNode(ctx context.Context, nodes []model.NodeID) model.NodeID {
 	state := s.GetState().clone()
-	identifyMember := func(ctx context.Context, member *Member) (*discoverResponse, error) {
-		response, err := identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
-		if err == nil {
-			response.calledAddress = member.Address
-		}
-		return response, err
-	}
 	members := state.lookUpMembers(nodes)
-	running := callEach(ctx, members, peerCallTimeout, identifyMember)
+	running := callEach(ctx, members, peerCallTimeout, s.identifyMember)
 	if len(running) == 0 {
 		return ""
 	}
@@ -228,4 +221,12 @@ func (s *Service) findSecondClusterNode(ctx context.Context, nodes []model.NodeI
 		}
 	}
 	return ""
+}
+
+func (s *Service) identifyMember(ctx context.Context, member *Member) (*discoverResponse, error) {
+	response, err := identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
+	if err == nil {
+		response.calledAddress = member.Address
+	}
+	return response, err
 }

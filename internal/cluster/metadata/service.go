@@ -53,6 +53,8 @@ type Service struct {
 
 	// record is nil until the node belongs to a cluster.
 	record atomic.Pointer[clusterRecord]
+	// startCopy is the file stateCopyFileName as of the start, until this process replaces it, or nil.
+	startCopy atomic.Pointer[stateCopy]
 	// hasDamagedRecord is true if the directory belongs to a cluster although record was nil at the start.
 	hasDamagedRecord bool
 	// adoptionMutex orders the first assignment of record with the answers to a creator.
@@ -144,6 +146,7 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.loadRefusals()
+	s.loadStateCopy()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
 		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * retryJitterPerNode
@@ -191,6 +194,7 @@ func (s *Service) runMembership(ctx context.Context) error {
 		return nil
 	})
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
+	tasks.Go(func() error { return s.maintainStateCopy(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
 	tasks.Go(func() error { return s.watchRemovedFounders(ctx) })
 	tasks.Go(func() error {

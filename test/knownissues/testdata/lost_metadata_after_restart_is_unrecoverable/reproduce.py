@@ -22,8 +22,10 @@ def reproduce_bug() -> bool:
             log_message(f"declare-lost on {node.id}:", exit_code, output)
             if exit_code == 0:
                 node.require_command("status", "--wait", timeout=120)
-                log_message(len(node.list_records()), "of 100 records remain")
-                return False
+                record_count = len(node.list_records())
+                log_message(record_count, "of 100 records remain")
+                # A shard may have had all of its replicas on the destroyed nodes.
+                return record_count < 100 and not node.list_buckets()[0]["may_have_lost_spans"]
             time.sleep(3)
         log_message(nodes[3].describe_status())
         return True

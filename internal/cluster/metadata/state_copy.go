@@ -1,0 +1,199 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+)
+
+// The members outside the metadata group store a copy of the state. It is used only after DeclareLost, if no replica
+// survives and no running member has a state that is as new. The cluster has acted on later versions, so the time since
+// the copy's cursor is marked as lost. journal/lost-metadata.md has the argument.
+
+const (
+	stateCopyFileName = "state"
+	// A copy is replaced at an age of stateCopyIntervalPerNode for each member, and at least minStateCopyInterval.
+	minStateCopyInterval     = 5 * time.Second
+	stateCopyIntervalPerNode = 250 * time.Millisecond
+	// stateCopyCheckCount is the number of checks for a changed placement in one such interval.
+	stateCopyCheckCount = 5
+)
+
+var stateCopyMethod = transport.Method[transport.Empty, stateCopy]{Name: "metadata.StateCopy", IsDiscovery: true}
+
+// stateCopy is the content of stateCopyFileName.
+type stateCopy struct {
+	ClusterID, Version uint64
+	Snapshot           []byte
+}
+
+func (s *State) getCopyInterval() time.Duration {
+	return max(minStateCopyInterval, time.Duration(len(s.Members))*stateCopyIntervalPerNode)
+}
+
+// hasSamePlacement reports whether s and other have the same members, streams and nodes of each shard.
+func (s *State) hasSamePlacement(other *State) bool {
+	return s.LastStreamID == other.LastStreamID && maps.Equal(s.Members, other.Members) &&
+		slices.EqualFunc(s.Shards, other.Shards, func(a, b Group) bool {
+			return slices.Equal(a.Voters, b.Voters) && slices.Equal(a.listNodes(), b.listNodes())
+		})
+}
+
+func (s *Service) getStateCopyPath() string {
+	return s.config.Host.Disk.PathJoin(s.config.Directory, stateCopyFileName)
+}
+
+// loadStateCopy ignores a file that is unreadable or from another cluster.
+func (s *Service) loadStateCopy() {
+	var stored stateCopy
+	data, err := host.ReadFile(s.config.Host.Disk, s.getStateCopyPath())
+	if err == nil {
+		err = decodeFile(data, &stored)
+	}
+	if err == nil && stored.ClusterID == s.getRecord().Configuration.ClusterID {
+		s.startCopy.Store(&stored)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.config.Logger.Warn("cannot read the copy of the metadata", "path", s.getStateCopyPath(), "error", err)
+	}
+}
+
+// getStartCopy returns a zero stateCopy if startCopy is nil.
+func (s *Service) getStartCopy() *stateCopy { return cmp.Or(s.startCopy.Load(), &stateCopy{}) }
+
+// maintainStateCopy returns nil when ctx ends.
+func (s *Service) maintainStateCopy(ctx context.Context) error {
+	stored, hasFailed := &State{}, false
+	for host.Sleep(ctx, s.GetState().getCopyInterval()/stateCopyCheckCount) == nil {
+		state := s.GetState()
+		// A recovery from an earlier state would choose other founders for the shards.
+		isUsable := state.IsRegistered(s.config.Self.Process) && len(state.Shards[0].Founders) > 0
+		isCurrent := state.Time.Sub(stored.Time) < state.getCopyInterval() && state.hasSamePlacement(stored)
+		if !isUsable || isCurrent || !state.AllowsFormat(model.FormatVersion5) {
+			continue
+		}
+		s.startCopy.Store(nil)
+		err := s.replaceStateCopy(state)
+		if err == nil {
+			stored = state
+		} else if !hasFailed {
+			s.config.Logger.Warn("cannot replace the copy of the metadata", "error", err)
+		}
+		hasFailed = err != nil
+	}
+	return nil
+}
+
+// replaceStateCopy deletes the file on a voter, whose replica is newer.
+func (s *Service) replaceStateCopy(state *State) error {
+	disk, path := s.config.NonWaitingDisk, s.getStateCopyPath()
+	if !slices.Contains(state.MetadataGroup.Voters, s.config.Self.Process.Node) {
+		stored := &stateCopy{ClusterID: state.ClusterID, Version: state.Version, Snapshot: encodeSnapshot(state)}
+		return host.WriteFile(disk, path, encodeFile(state.FormatVersion, stored))
+	}
+	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return disk.Remove(path)
+}
+
+// fetchStateCopy returns the newest copy of this node, of its known peers and of the members that those copies list. Its
+// Version is zero if there is none.
+func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
+	newest, record := &State{}, s.getRecord()
+	members := s.addDiscoveredPeers(record.buildState()).listMembers()
+	if address := s.restoreCheck.callerAddress.Load(); address != nil {
+		members = append(members, &Member{Address: *address}) // It may be the caller in substituteStateCopy.
+	}
+	for {
+		responses := slices.DeleteFunc(s.selectOwnCluster(callEach(ctx, members, peerCallTimeout, s.identifyMember)),
+			func(r *discoverResponse) bool { return r.getInstanceID() != s.config.Transport.GetClusterID() })
+		if len(responses) == 0 {
+			return nil, errors.New("no member is reachable")
+		}
+		record = findNewestRecord(append(slices.Clip(responses), &discoverResponse{Record: record}))
+		source := slices.MaxFunc(responses, func(a, b *discoverResponse) int {
+			return cmp.Compare(a.CopyVersion, b.CopyVersion)
+		})
+		if source.CopyVersion <= newest.Version {
+			break
+		}
+		stored, err := stateCopyMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, source.Self.GetPeer(),
+			&transport.Empty{})
+		if err == nil {
+			newest, err = applyDeltas(newest, stored.Snapshot)
+		}
+		if err != nil {
+			return nil, err
+		}
+		members = append(s.locateMembers(newest).listMembers(), &s.config.Self)
+	}
+	// The record is stored at each change, so an earlier retention or identity never returns.
+	if later := record.Configuration; newest.Version != 0 && record.Version > newest.Version {
+		newest.Limits, newest.Identity, newest.Losses = later.Limits, later.Identity, later.Losses
+	}
+	return newest, nil
+}
+
+// lacksMetadataReplica reports whether each node of state.MetadataGroup is among lost or responds without a replica.
+func (s *Service) lacksMetadataReplica(ctx context.Context, state *State, lost []model.NodeID) bool {
+	members := s.locateMembers(state).lookUpMembers(state.MetadataGroup.listNodes())
+	peers := slices.DeleteFunc(listPeers(members), func(peer consensus.Peer) bool {
+		return slices.Contains(lost, peer.Node)
+	})
+	return s.config.Consensus.HasNoReplica(ctx, consensus.MetadataGroup, peers)
+}
+
+// substituteStateCopy returns the newest copy if state is only a record's and no replica survives, and otherwise state.
+func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []model.NodeID) (*State, error) {
+	if state.Version != 0 || s.record.Load() == nil || !s.lacksMetadataReplica(ctx, state, lost) {
+		return state, nil
+	}
+	stored, err := s.fetchStateCopy(ctx)
+	if err != nil || stored.Version == 0 {
+		return state, err
+	}
+	if len(lost) > 0 {
+		if err := s.checkDeclaration(ctx, stored, lost); err != nil {
+			return nil, err
+		}
+	}
+	if s.lacksMetadataReplica(ctx, stored, lost) {
+		stored.MetadataGroup.Voters = nil // forceGroup then needs every member, any of which may have a newer copy.
+	}
+	// The restarted members know only the lost nodes. This call makes them ask this node, and end checkRestoredSeeds.
+	request := s.buildDiscoverRequest(s.getRecord(), false)
+	callEach(ctx, s.locateMembers(stored).listMembers(), peerCallTimeout,
+		func(ctx context.Context, member *Member) (*discoverResponse, error) {
+			return discoverMethod.Call(ctx, s.config.Transport, member.GetPeer(), request)
+		})
+	return stored, nil
+}
+
+// recoverStateFromCopy is for a forced leader that has found no state. It returns errNoState if there is no copy either.
+func (s *Service) recoverStateFromCopy(ctx context.Context) (*State, error) {
+	stored, err := s.fetchStateCopy(ctx)
+	if err != nil || stored.Version == 0 {
+		return nil, cmp.Or(err, errNoState)
+	}
+	running, err := s.fetchNewestState(ctx, &State{Members: stored.Members})
+	if err != nil || running.Version >= stored.Version {
+		return running, err
+	}
+	s.config.Logger.Warn("no running member has the metadata, so a stored copy is used", "time", stored.Time)
+	// The shards ignore arrivals before their cursors, which later versions have advanced.
+	s.clock.advanceTo(convertToReading(stored.Time))
+	if err := host.Sleep(ctx, stored.Time.Add(2*stored.getCopyInterval()).Sub(s.GetTime())); err != nil {
+		return nil, err
+	}
+	stored.addLossRange(model.TimeRange{From: stored.Cursor, To: s.GetTime() + 1})
+	return stored, nil
+}

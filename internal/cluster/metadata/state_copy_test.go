@@ -1,0 +1,135 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
+)
+
+// runLostMetadataTest calls test with a running cluster whose metadata replicas are on the nodes in lost.
+func runLostMetadataTest(t *testing.T, test func(c *testCluster, survivors []*testNode, lost []model.NodeID)) {
+	runClusterTest(t, 6, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		lost := []model.NodeID{"node0", "node1", "node2"}
+		require.Equal(c, lost, c.nodes[0].GetState().MetadataGroup.Voters)
+		test(c, c.nodes[3:], lost)
+	})
+}
+
+// restartSurvivors crashes all nodes, and starts survivors.
+func (c *testCluster) restartSurvivors(survivors ...*testNode) {
+	c.crashNodes(c.nodes...)
+	startWithoutWaiting(survivors...)
+	time.Sleep(5 * time.Second)
+}
+
+func TestRestartedSurvivorsContinueFromTheirCopyOfTheMetadata(t *testing.T) {
+	t.Parallel()
+	for emptiedCount := range groupSize + 1 {
+		runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+			stream := c.openStream(survivors[0], survivors[1])
+			time.Sleep(2 * time.Second)
+			last := c.nodes[0].GetState()
+			c.restartSurvivors(survivors...)
+			if emptiedCount > 0 {
+				c.emptyNodes(c.nodes[groupSize-emptiedCount : groupSize]...)
+			}
+			if emptiedCount < groupSize {
+				lost = lost[:groupSize-emptiedCount]
+			}
+			declaredAt := last.Time.Add(5 * time.Second)
+			require.NoError(c, survivors[2].DeclareLost(c.newContext(), lost))
+			c.requireProgress(c.nodes[groupSize-emptiedCount:]...)
+			state := survivors[0].GetState()
+			require.Contains(c, state.Streams, stream.ID)
+			require.Greater(c, state.LastStreamID, last.LastStreamID)
+			require.True(c, slices.ContainsFunc(state.Losses, func(loss model.TimeRange) bool {
+				return loss.From <= last.Cursor && loss.To > declaredAt
+			}), state.Losses)
+		})
+	}
+}
+
+func TestStaleCopyRestoresNoEarlierRetention(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		const retention = 1000 * time.Hour
+		stale, err := host.ReadFile(survivors[0].config.Host.Disk, survivors[0].getStateCopyPath())
+		require.NoError(c, err)
+		require.NoError(c, survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention}))
+		time.Sleep(2 * time.Second)
+		for _, node := range survivors {
+			node.stop()
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), stale))
+		}
+		c.restartSurvivors(survivors...)
+		require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+		require.Equal(c, retention, survivors[0].GetState().Limits.Retention)
+	})
+}
+
+func TestRecoveryWaitsForAMemberThatMayHaveANewerCopy(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		c.crashNodes(survivors[0])
+		time.Sleep(time.Minute)
+		stream := c.openStream(survivors[1], survivors[2])
+		time.Sleep(2 * time.Second)
+		c.restartSurvivors(survivors[0])
+		require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), lost), "node4")
+		startWithoutWaiting(survivors[1:]...)
+		time.Sleep(5 * time.Second)
+		require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+		c.requireProgress(survivors...)
+		require.Contains(c, survivors[0].GetState().Streams, stream.ID)
+	})
+}
+
+func TestRunningMemberTakesPrecedenceOverACopy(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		c.crashNodes(c.nodes[:5]...)
+		startWithoutWaiting(survivors[:2]...)
+		require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+		c.requireProgress(survivors...)
+		require.Empty(c, survivors[0].GetState().Losses)
+	})
+}
+
+func TestDamagedCopiesAreNotUsed(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		for _, node := range survivors {
+			node.stop()
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), []byte("damaged")))
+		}
+		c.restartSurvivors(survivors...)
+		require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), lost), "no copy of the metadata")
+	})
+}
+
+func TestRestartedSurvivorsRecoverDestroyedMetadataAtFormatVersion4(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		c.crashNodes(survivors[2])
+		time.Sleep(time.Minute)
+		c.nodes, survivors = c.nodes[:5], survivors[:2]
+		c.setFormatVersion4()
+		for _, node := range survivors {
+			disk := node.config.Host.Disk
+			require.NoError(c, disk.Remove(node.getStateCopyPath())) // It is from version 5.
+			require.NoError(c, host.SyncDirectory(disk, node.config.Directory))
+		}
+		time.Sleep(time.Minute)
+		require.Equal(c, model.FormatVersion4, survivors[0].GetState().FormatVersion)
+		c.restartSurvivors(survivors...)
+		knownissues.ExpectFailure(c, survivors[0].DeclareLost(c.newContext(), append(lost, "node5")))
+	})
+}
