@@ -92,7 +92,7 @@ func listRuntimeSubstitutions(directory string) []substitution {
 func listWorkHooks() []substitution {
 	reportWork := func(file, function, arguments string) substitution {
 		return substitution{
-			"internal/" + file, regexp.MustCompile(`(?m)^func \(\w+ \*\w+\) ` + function + `\(.*\{$`),
+			"internal/" + file, regexp.MustCompile(`(?m)^func \(\w+ \*\w+\) ` + function + `\([^{]*\{$`),
 			wholeMatch + "model.ReportWork(" + arguments + ")",
 		}
 	}
