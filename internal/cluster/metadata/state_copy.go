@@ -105,8 +105,8 @@ func (s *Service) replaceStateCopy(state *State) error {
 	return disk.Remove(path)
 }
 
-// fetchStateCopy returns the newest copy of this node, of its known peers and of the members that those copies list. Its
-// Version is zero if there is none.
+// fetchStateCopy returns the newest copy of this node, of its known peers and of the members that those copies list.
+// Its Version is zero if there is none.
 func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 	newest, record := &State{}, s.getRecord()
 	members := s.addDiscoveredPeers(record.buildState()).listMembers()
@@ -178,7 +178,7 @@ func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []
 	return stored, nil
 }
 
-// recoverStateFromCopy is for a forced leader that has found no state. It returns errNoState if there is no copy either.
+// recoverStateFromCopy is for a forced leader that has found no state. It returns errNoState if there is no copy.
 func (s *Service) recoverStateFromCopy(ctx context.Context) (*State, error) {
 	stored, err := s.fetchStateCopy(ctx)
 	if err != nil || stored.Version == 0 {
