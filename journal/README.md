@@ -184,6 +184,10 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [silence-during-an-upgrade.md](silence-during-an-upgrade.md) | A machine that went silent during an upgrade was forgotten |
 | [damaged-record-ignores-callers.md](damaged-record-ignores-callers.md) | A node with a damaged record ignored the members that called it |
 | [store-limit-without-an-alert.md](store-limit-without-an-alert.md) | The store reached its limit without an alert |
+| [fragments-of-incomplete-shapes.md](fragments-of-incomplete-shapes.md) | A fragment of an incomplete shape was announced as a new flow |
+| [http10-shutdown.md](http10-shutdown.md) | nginx took an interrupted download over TLS for a complete one |
+| [dead-name-server.md](dead-name-server.md) | No peer could be dialed while the first name server was down |
+| [authority-runbook-wait.md](authority-runbook-wait.md) | Replacing the authority locked agents out for up to a minute |
 | [forgotten-proxy-services.md](forgotten-proxy-services.md) | A restarted node forgot the services behind a proxy |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |

@@ -121,3 +121,17 @@ func TestCertificatesRotateWithoutRestart(t *testing.T) {
 	}
 	require.Len(t, cluster.ReadSealedRecords(first, last), 1+len(cluster.Nodes))
 }
+
+func TestReplacementOfTheAuthorityWaitsUntilAgentsReloadTheirCertificates(t *testing.T) {
+	findDuration := func(path, pattern, unit string) time.Duration {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		match := regexp.MustCompile(pattern).FindSubmatch(text)
+		require.NotNil(t, match, "%s has no match of %s", path, pattern)
+		duration, err := time.ParseDuration(string(match[1]) + unit)
+		require.NoError(t, err)
+		return duration
+	}
+	waitTime := findDuration("../docs/security.md", `(?s)### Replace the authority.*wait (\d+) minutes.*rm -r next`, "m")
+	require.Greater(t, waitTime, findDuration("../deploy/collector/agent.yaml", `reload_interval: (\w+)`, ""))
+}

@@ -196,3 +196,25 @@ func TestBackoffIsMarkedAfterAReconnectionJustBeforeTheLimitEnds(t *testing.T) {
 		requireOnlyCallerMarked(t, c, "checkout")
 	})
 }
+
+func TestFragmentOfAnIncompleteShapeIsMarked(t *testing.T) {
+	for name, startFault := range map[string]func(*testing.T, *simcluster.Cluster){
+		"silence": func(_ *testing.T, c *simcluster.Cluster) {
+			cutOffNode(c, 2)
+			time.Sleep(time.Minute)
+		},
+		"limit": func(t *testing.T, c *simcluster.Cluster) {
+			limitService(t, c, "batch")
+			retryLimitedRequest(t, c, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+				c.WaitUntilSealed(c.SendSpans(append(buildChain(1, harness.Span{Name: "caller"}, harness.Span{Service: "batch"}),
+					harness.Span{Trace: harness.NewTraceID(1), ID: 8, Parent: 9, Name: "orphan"})...))
+				startFault(t, c)
+				requireOnlyCallerMarked(t, c, "caller")
+			})
+		})
+	}
+}

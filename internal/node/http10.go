@@ -56,7 +56,11 @@ func resetIncompleteResponses(handler http.Handler) http.Handler {
 				_ = socket.Close() // Closing a TLS connection would announce a regular end.
 			}
 		}()
-		handler.ServeHTTP(writer, request)
+		if request.TLS == nil {
+			handler.ServeHTTP(writer, request)
+		} else {
+			serveUnaligned(handler, writer, request)
+		}
 		isComplete = http.NewResponseController(writer).Flush() == nil
 	})
 }

@@ -76,7 +76,7 @@ func (tcpNetwork) Listen(address string) (net.Listener, error) {
 }
 
 func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := systemDialer.dialAddress(ctx, address)
 	if socket, ok := conn.(*net.TCPConn); ok {
 		return wrapConnection(socket), nil
 	}

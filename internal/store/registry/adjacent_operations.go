@@ -33,7 +33,7 @@ func (s *Snapshot) findAdjacentOperations(rows scan) (result page[uint64]) {
 	query := cmp.Or(rows.Adjacency, new(AdjacencyQuery))
 	names := shape.NewNameHistory(query.Identity, query.From)
 	isSelected := func(service string) bool { return quota.IsNamedBy(service, query.LimitName) }
-	result.Next = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, func(flow *shape.Shape) {
+	result.Next = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, selectEveryFlow, func(flow *shape.Shape) {
 		result.Items = flow.ListAdjacentOperations(result.Items, isSelected, names)
 	})
 	slices.Sort(result.Items)

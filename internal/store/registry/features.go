@@ -37,8 +37,6 @@ func (s *Snapshot) findFeatures(rows scan) page[uint64] {
 // IsKnownBefore reports whether f is announced, and has had an unmarked record before end.
 func (f *Flow) IsKnownBefore(end model.Time) bool { return f.IsAnnounced && f.FirstWhole < end }
 
-func isFlowAnnounced(flow *Flow) bool { return flow.IsAnnounced }
-
 // visitFlowShapes calls visit for each selected flow of one page that has a record in buckets. It returns page.Next.
 func (s *Snapshot) visitFlowShapes(
 	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool, visit func(*shape.Shape),

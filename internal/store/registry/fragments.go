@@ -23,7 +23,7 @@ type FragmentQuery struct {
 	DelayedServices []string
 }
 
-// VisitFragments passes the indexes of the candidates that may be fragments of an announced flow of shard to visit. It
+// VisitFragments passes the indexes of the candidates that may be fragments of a stored flow of shard to visit. It
 // needs model.FormatVersion5, and each candidate must be stored.
 func (c *Client) VisitFragments(
 	ctx context.Context, shard model.Shard, query FragmentQuery, visit func([]int) error,
@@ -48,7 +48,7 @@ func (s *Snapshot) findFragments(rows scan) page[int] {
 			search.AddFlow(fingerprint, variant)
 		}
 	}
-	next := s.visitKeyedShapes(rows, model.TimeRange{To: math.MaxInt64}, isFlowAnnounced, addFlow)
+	next := s.visitKeyedShapes(rows, model.TimeRange{To: math.MaxInt64}, selectEveryFlow, addFlow)
 	return page[int]{Items: search.Found, Next: next}
 }
 
@@ -82,9 +82,8 @@ func (s *Snapshot) mayHaveWhole(candidates []shape.Parts, rules []model.NameRule
 		!slices.Equal(filter.rules, rules) {
 		filter.rules, filter.renamer = rules, shape.NewRenamer(rules)
 		filter.parts, filter.nextSequence = new(shape.PartFilter), s.State.NextSequence
-		selectAll := func(*Flow) bool { return true } // A repeat can announce a flow without an addition.
 		for rows := newFlowScan(); len(rows.Lower) > 0 && s.err == nil; {
-			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, selectAll, filter.addFlow)
+			rows.Lower = s.visitFlowShapes(rows, model.TimeRange{To: math.MaxInt64}, selectEveryFlow, filter.addFlow)
 		}
 	}
 	for filter.nextSequence < s.State.NextSequence && s.err == nil {
@@ -120,5 +119,8 @@ func (s *Snapshot) extendFilter(filter *partFilter) {
 		}
 	}
 }
+
+// selectEveryFlow includes incomplete shapes, because the whole trace of some requests always has an orphan.
+func selectEveryFlow(*Flow) bool { return true }
 
 func newFlowScan() scan { return scan{Lower: newKey(flowTable), Upper: newKey(flowTable).getEnd()} }

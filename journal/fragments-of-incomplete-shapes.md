@@ -1,0 +1,13 @@
+# A fragment of an incomplete shape was announced as a new flow
+
+**Found by** an independent test of the core.
+
+**How it showed.** A request always passed a proxy that exports no span, so its whole trace had an orphan. During a silence, the part above that proxy was new and unmarked.
+
+**Cause.** The search for fragments, and that for the callers of a limited service, read only announced flows.
+
+**Fix.** Both read incomplete shapes too.
+
+**Test.** Both cases of `TestFragmentOfAnIncompleteShapeIsMarked` failed without the fix.
+
+**Cost.** The searches read more shapes, and a real flow that is part of an incomplete shape is hidden during a silence like any other subflow.
