@@ -188,6 +188,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [http10-shutdown.md](http10-shutdown.md) | nginx took an interrupted download over TLS for a complete one |
 | [dead-name-server.md](dead-name-server.md) | No peer could be dialed while the first name server was down |
 | [authority-runbook-wait.md](authority-runbook-wait.md) | Replacing the authority locked agents out for up to a minute |
+| [interrupted-upload-and-error-tag.md](interrupted-upload-and-error-tag.md) | An interrupted upload got 400, and `error=true` depended on other spans |
 | [forgotten-proxy-services.md](forgotten-proxy-services.md) | A restarted node forgot the services behind a proxy |
 | [early-fragments.md](early-fragments.md) | A torn trace was announced if its whole flow was not stored yet |
 | [long-pauses.md](long-pauses.md) | The marks ended while a process was still paused |

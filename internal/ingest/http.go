@@ -191,9 +191,12 @@ func (e *export) readPayload(body io.Reader) error {
 				return err
 			}
 		}
-		if errors.Is(readError, io.EOF) {
+		switch {
+		case errors.Is(readError, io.EOF):
 			return nil
-		} else if readError != nil {
+		case errors.Is(readError, io.ErrUnexpectedEOF):
+			return errAbandoned
+		case readError != nil:
 			return cmp.Or(e.memory.getEvictionError(), fmt.Errorf("cannot read the request body: %w", readError))
 		}
 	}

@@ -117,8 +117,7 @@ func (s *storedSpan) visitTags(visit func(storedTag)) {
 	if kind := tracepb.Span_SpanKind(s.fields[spanKindField].integer); kind != tracepb.Span_SPAN_KIND_UNSPECIFIED {
 		visitText("span.kind", []byte(strings.ToLower(strings.TrimPrefix(kind.String(), "SPAN_KIND_"))))
 	}
-	status := s.fields[statusField].data
-	code := tracepb.Status_StatusCode(status.getField(statusCodeField).integer)
+	status, code := s.fields[statusField].data, s.getStatusCode()
 	if code != tracepb.Status_STATUS_CODE_UNSET {
 		visitText(otlp.StatusCodeKey, []byte(strings.TrimPrefix(code.String(), "STATUS_CODE_")))
 	}
@@ -129,6 +128,10 @@ func (s *storedSpan) visitTags(visit func(storedTag)) {
 	visitText("otel.scope.name", s.scopeName)
 	visitText("otel.scope.version", s.scopeVersion)
 	visitText("w3c.tracestate", s.fields[traceStateField].data)
+}
+
+func (s *storedSpan) getStatusCode() tracepb.Status_StatusCode {
+	return tracepb.Status_StatusCode(s.fields[statusField].data.getField(statusCodeField).integer)
 }
 
 // eventNameKey is constant.

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"time"
 
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+
 	"flowdedup/internal/otlp"
 )
 
@@ -17,6 +19,12 @@ type Query struct {
 func (q *Query) MatchesDuration(duration time.Duration) bool {
 	duration = duration.Truncate(time.Microsecond)
 	return duration >= q.MinDuration && (q.MaxDuration <= 0 || duration <= q.MaxDuration)
+}
+
+// matchesDurationAndStatus disregards an attribute named error, as the selection of flows does.
+func (q *Query) matchesDurationAndStatus(span *storedSpan) bool {
+	return q.MatchesDuration(span.getDuration()) &&
+		(q.Tags["error"] != "true" || span.getStatusCode() == tracepb.Status_STATUS_CODE_ERROR)
 }
 
 // IterateMatches yields the index of each span of part that satisfies every condition, and whether its
@@ -40,7 +48,7 @@ func (q *Query) IterateMatches(part []byte, processTags []otlp.Tag, service stri
 			process.visitTags(func(tag storedTag) { matchTag(tag, processKeys) })
 			hasService := process.serviceName.hasText(service)
 			for span := range process.iterateSpans {
-				if index++; !q.MatchesDuration(span.getDuration()) {
+				if index++; !q.matchesDurationAndStatus(span) {
 					continue
 				}
 				if clear(spanKeys); !hasAllTags() {
