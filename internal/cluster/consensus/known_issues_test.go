@@ -70,14 +70,40 @@ func TestOnlyQuarantinedReplicaLosesNoEntryThatTheIntactOneLacks(t *testing.T) {
 		f.Nodes[1].WipeDisk()
 		f.Nodes[1].Start()
 		f.Nodes[2].Start()
-		f.writeKeys(1, 10)
-		f.waitUntilSettled()
-		actual, err := f.readLocalKeys(f.Nodes[0])
-		require.NoError(t, err)
-		var failure error
-		if !maps.Equal(f.expected, actual) {
-			failure = fmt.Errorf("the group has %d of %d committed keys", len(actual), len(f.expected))
+		knownissues.ExpectFailure(t, f.checkCommittedKeys())
+	})
+}
+
+// checkCommittedKeys writes a key, and returns an error unless node 0 then has all of f.expected.
+func (f *fixture) checkCommittedKeys() error {
+	f.writeKeys(1, 10)
+	f.waitUntilSettled()
+	actual, err := f.readLocalKeys(f.Nodes[0])
+	require.NoError(f.t, err)
+	if !maps.Equal(f.expected, actual) {
+		return fmt.Errorf("the group has %d of %d committed keys", len(actual), len(f.expected))
+	}
+	return nil
+}
+
+func TestMergeLosesNoEntryIfBothReplicasHaveDamagedBatchCounters(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.writeRandomValues()
+		f.Nodes[2].Crash()
+		f.writeKeys(5, 10)
+		for _, node := range f.Nodes[:2] {
+			node.Crash()
+			node.Start() // This writes a table, whose first block has the batch counters.
+			node.Crash()
 		}
-		knownissues.ExpectFailure(t, failure)
+		for _, node := range f.Nodes[:2] {
+			tables := listFiles(node, ".sst.parity")
+			require.NoError(t, node.Machine.FlipBit(strings.TrimSuffix(tables[len(tables)-1].Path, ".parity"), 20))
+			f.removeParity(node)
+			node.Start()
+			require.True(t, node.GetInstance().Service.HasQuarantine())
+		}
+		f.Nodes[2].Start()
+		knownissues.ExpectFailure(t, f.checkCommittedKeys())
 	})
 }

@@ -24,13 +24,18 @@ func (f *fixture) startWithDamage(extension string, parts ...string) {
 	}
 }
 
-func (f *fixture) startNodeWithDamage(node *consensustest.Node, extension, part string) {
+// removeParity also makes the next start of node, which is stopped, verify its tables.
+func (f *fixture) removeParity(node *consensustest.Node) {
 	disk := node.Machine.Start().Disk
 	for _, file := range listFiles(node, ".parity") {
 		require.NoError(f.t, disk.Remove(file.Path))
 	}
 	require.NoError(f.t, host.WriteFile(disk, "/raft/pebble/CORRUPT", nil))
 	node.Machine.Crash()
+}
+
+func (f *fixture) startNodeWithDamage(node *consensustest.Node, extension, part string) {
+	f.removeParity(node)
 	f.damageContent(node, extension, part, 1)
 	node.Start()
 	require.True(f.t, node.GetInstance().Service.HasQuarantine())
@@ -121,24 +126,61 @@ func TestMergeUsesNoQuarantineFromBeforeAReplicaWasRestored(t *testing.T) {
 	})
 }
 
+// attachLongKeys proposes 500 rows whose locations fill many blocks, and returns the random parts of their keys.
+func (f *fixture) attachLongKeys() (suffixes string) {
+	var rows consensus.AttachedRows
+	suffixes = makeRandomValue(0) + makeRandomValue(1)
+	for index := range 500 {
+		key := fmt.Sprintf("%s%03d%s", rowPrefix, index, suffixes[500*index:][:500])
+		f.attachedRows[key] = fmt.Sprint("value", index)
+		rows.AddRow([]byte(key), []byte(f.attachedRows[key]))
+	}
+	_, err := f.getGroup(f.Nodes[0]).ProposeWithRows(f.t.Context(), rows, nil)
+	require.NoError(f.t, err)
+	return suffixes
+}
+
+func (f *fixture) requireRestoredRows() {
+	f.requireReplicatedState(0)
+	f.WaitUntil("the rows are restored", func() bool {
+		return f.Nodes[0].GetInstance().Service.GetDamage() == consensus.Damage{}
+	})
+}
+
 func TestMergeRestoresAttachedRowsWhoseLocationsAreDamaged(t *testing.T) {
-	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
-		var rows consensus.AttachedRows
-		suffixes := makeRandomValue(0) + makeRandomValue(1)
-		for index := range 500 {
-			key := fmt.Sprintf("%s%03d%s", rowPrefix, index, suffixes[500*index:][:500])
-			f.attachedRows[key] = fmt.Sprint("value", index)
-			rows.AddRow([]byte(key), []byte(f.attachedRows[key]))
-		}
-		_, err := f.getGroup(f.Nodes[0]).ProposeWithRows(t.Context(), rows, nil)
-		require.NoError(t, err)
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		suffixes := f.attachLongKeys()
 		f.writeRandomValues()
 		f.startWithDamage(".sst", suffixes[50_100:][:16], suffixes[125_100:][:16], suffixes[200_100:][:16])
-		f.requireReplicatedState(0)
-		f.WaitUntil("the rows are restored", func() bool {
-			return f.Nodes[0].GetInstance().Service.GetDamage() == consensus.Damage{}
-		})
+		f.requireRestoredRows()
 	})
+}
+
+func TestMergeLocatesTheRowsThatTheIntactReplicaLacks(t *testing.T) {
+	for name, isLaterRowDamaged := range map[string]bool{"earlier row's location": false, "later row's location": true} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+				f.writeRandomValues()
+				if isLaterRowDamaged {
+					f.Nodes[2].Crash()
+				}
+				part := f.attachLongKeys()[125_100:][:16]
+				if !isLaterRowDamaged {
+					f.requireReplicatedState(0)
+					f.Nodes[2].Crash()
+				}
+				f.attachRows(0, 6)
+				for _, node := range f.Nodes[:2] {
+					node.Crash()
+					node.Start() // This moves the locations to a table.
+				}
+				f.startWithDamage(".sst", part, part)
+				f.Nodes[2].Start()
+				f.writeKeys(1, 10)
+				f.requireRestoredRows()
+			})
+		})
+	}
 }
 
 func TestMergePrecedesARestorationFromAReplicaThatIsBehind(t *testing.T) {

@@ -31,6 +31,10 @@ type scanRequest struct {
 	Replay *stateReplay `cbor:",omitempty"`
 	// IntactAppliedIndex, unless zero, selects the running replica instead, which must have that applied index.
 	IntactAppliedIndex uint64 `cbor:",omitempty"`
+	// RowKeys, if set, replaces the range. It asks for the result of lookUpRowLocations, or with UsesRowFiles of
+	// digestQuarantinedRows.
+	RowKeys      [][]byte `cbor:",omitempty"`
+	UsesRowFiles bool     `cbor:",omitempty"`
 }
 
 // stateReplay holds the committed entries that follow quarantinedReplica.Applied.
@@ -81,6 +85,12 @@ func (s *Service) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 func (g *Group) scanQuarantine(
 	ctx context.Context, replica *quarantinedReplica, request *scanRequest, response *scanResponse,
 ) (err error) {
+	if request.UsesRowFiles {
+		ctx, cancel := context.WithTimeout(ctx, scanTimeout/4)
+		defer cancel()
+		response.Rows, err = g.service.store.digestQuarantinedRows(ctx, g.id, request.RowKeys)
+		return err
+	}
 	source := g.service.store.newSibling(replica.Directory)
 	source.isSalvageSource = true
 	defer source.recoverWriteFailure(&err)
@@ -102,6 +112,10 @@ func (g *Group) scanQuarantine(
 func (g *Group) scanDatabase(
 	ctx context.Context, database *pebble.DB, replica *quarantinedReplica, request *scanRequest, response *scanResponse,
 ) error {
+	if request.RowKeys != nil {
+		response.Rows = lookUpRowLocations(database, g.id, request.RowKeys)
+		return nil
+	}
 	overlay := database.NewIndexedBatch()
 	defer func() { _ = overlay.Close() }() // It is never committed.
 	if request.Replay != nil {
