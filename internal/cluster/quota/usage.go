@@ -41,6 +41,8 @@ const (
 	RetriedSpans
 	// DelaySeconds sums the time from the end of each span to its arrival. A service's first span stands for its request.
 	DelaySeconds
+	// EndedSpans counts the earlier RepeatedSpans of traces that another large trace of the service has followed.
+	EndedSpans
 	measureCount
 )
 

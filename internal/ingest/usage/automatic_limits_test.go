@@ -17,13 +17,18 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 // findLimitCause sends 100 requests of 500 spans a second to a cluster of three cores, for two minutes. It returns the
-// cause of the first limit, or "". getSpan describes all spans of a request.
-func findLimitCause(t *testing.T, getSpan func(request uint64) testSpan) quota.Cause {
+// cause of the first limit, or "". getSpan describes all spans of a request. Its trace selects one of nodeCount nodes.
+func findLimitCause(t *testing.T, nodeCount uint64, getSpan func(request uint64) testSpan) quota.Cause {
 	const requestRate, requestSpanCount = 100, 500
-	meter, state := newTestMeter()
+	meters := make([]*Meter, nodeCount)
+	for index := range meters {
+		meters[index], _ = newTestMeter()
+	}
+	view := meters[0].view
 	var policy quota.Policy
 	var previous testSpan
 	var request []byte
@@ -41,12 +46,15 @@ func findLimitCause(t *testing.T, getSpan func(request uint64) testSpan) quota.C
 			_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
 			require.NoError(t, err)
 		}
-		meter.RecordRequest(request, &batch)
+		meters[previous.trace%nodeCount].RecordRequest(request, &batch)
 		if time.Sleep(time.Second / requestRate); number%requestRate == requestRate-1 {
-			report := takeReport(meter)
+			report := quota.Report{Services: map[string]*quota.Usage{}}
+			for _, meter := range meters {
+				report.Add(new(takeReport(meter)))
+			}
 			report.StoreCapacity, report.CoreCount = 3<<30, 3
 			policy.UpdateLimits(quota.Input{
-				Time: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour, Report: &report,
+				Time: view.GetTime(), Settings: view.GetState().Settings, Retention: time.Hour, Report: &report,
 			}, limits)
 		}
 		if limit := limits[""]; limit != nil {
@@ -63,8 +71,22 @@ func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
 	}{
 		"successive traces of 10,000 spans":  {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/20} }},
 		"successive traces of 200,000 spans": {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/400} }},
-		"batches of 1,000 consumers":         {getSpan: func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2} }},
-		"constant trace ID":                  {func(uint64) testSpan { return testSpan{trace: 1} }, quota.ConstantTraceID},
+		"successive traces of 1.2M spans":    {getSpan: func(n uint64) testSpan { return testSpan{trace: 1 + n/2400} }},
+		"2 workers with such traces": {getSpan: func(n uint64) testSpan {
+			worker := n / 10 % 2
+			return testSpan{trace: 1 + worker + (n+2400*worker)/4800*2}
+		}},
+		"5 hosts with a constant trace ID each": {
+			func(n uint64) testSpan { return testSpan{trace: 1 + n/10%5} }, quota.ConstantTraceID,
+		},
+		"2 constant trace IDs in alternating bursts": {
+			func(n uint64) testSpan { return testSpan{trace: 1 + n/600%2} }, quota.ConstantTraceID,
+		},
+		"constant trace ID beside successive large traces": {
+			func(n uint64) testSpan { return testSpan{trace: 1 + n/10%6/5*(1+n/3600)} }, quota.ConstantTraceID,
+		},
+		"batches of 1,000 consumers": {getSpan: func(n uint64) testSpan { return testSpan{linkTarget: 1 + n/2} }},
+		"constant trace ID":          {func(uint64) testSpan { return testSpan{trace: 1} }, quota.ConstantTraceID},
 		"constant trace ID in 9 of 10 requests": {
 			func(n uint64) testSpan { return testSpan{trace: min(n%10, 1)} }, quota.ConstantTraceID,
 		},
@@ -78,7 +100,7 @@ func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				require.Equal(t, test.expectedCause, findLimitCause(t, func(request uint64) testSpan {
+				require.Equal(t, test.expectedCause, findLimitCause(t, 1, func(request uint64) testSpan {
 					span := test.getSpan(request)
 					span.name = "process"
 					return span
@@ -86,6 +108,17 @@ func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSuccessiveLargeTracesOnDifferentNodesAreNotLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failure error
+		getSpan := func(request uint64) testSpan { return testSpan{name: "process", trace: 1 + request/2400} }
+		if cause := findLimitCause(t, 10, getSpan); cause != "" {
+			failure = fmt.Errorf("the service is limited for its %s", cause)
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
 }
 
 // The leaf has one of merchantCount span names, so the same flows are stored in each bucket. They would fill the store

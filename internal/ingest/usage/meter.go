@@ -33,8 +33,9 @@ type service struct {
 	// usage is the amount since Meter.measuredAt.
 	usage quota.Usage
 	// counts has the current and the previous count interval.
-	counts    [2]Counts
-	soleTrace soleTrace
+	counts        [2]Counts
+	soleTrace     soleTrace
+	countedTraces countedTraces
 	// indexInRequest is the service's index in the result of measureBatch, if that entry names it.
 	indexInRequest int
 	// lookupCredit is the number of further spans whose labels are all looked up. isAheadOfPace makes it unbounded.
@@ -60,6 +61,8 @@ type Meter struct {
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
 	offers   []offer
+	// requestNumber counts the offered requests.
+	requestNumber uint64
 	// recurredNameCount is the number of distinct names that have recurred.
 	recurredNameCount int
 	nameFormats       nameFormatCounts
@@ -139,6 +142,7 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	}
 	total := m.unlisted.usage
 	for _, known := range m.services {
+		known.usage[quota.EndedSpans] = float64(known.countedTraces.takeEndedSpans())
 		total.Add(&known.usage, 1)
 	}
 	state := m.view.GetState()

@@ -31,7 +31,8 @@ type offer struct {
 	// minNovelty is the least novelty of a span that counts as novel.
 	minNovelty novelty
 
-	spanCount, novelSpanCount, novelTraceCount, hubLinkCount, repeatedSpanCount int
+	spanCount, novelSpanCount, novelTraceCount, hubLinkCount int
+	repeatedRuns                                             []repeatedRun
 	// novelTraceID is that of the last run with a novel span.
 	novelTraceID model.TraceID
 	majority     majorityTrace
@@ -75,6 +76,7 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.requestNumber++
 	offers, requestNovelty := m.measureBatch(batch, m.offeredLabels), ignored
 	isRetry := func() bool {
 		if requestNovelty == ignored {
@@ -93,6 +95,7 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 		isCharged := !isRejected || !limit.IsForBacklog()
 		if isCharged {
 			offered.chargeAccount(part.size, part.delay)
+			m.chargeRepeatedSpans(offered)
 		}
 		if isRejected {
 			rejection.addService(offered, limit)
@@ -169,7 +172,7 @@ func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer
 	for offset, run := range batch.IterateRuns() {
 		if kind := run.GetKind(); kind != summary.Spans {
 			if kind == summary.OutgoingLink && labels == m.offeredLabels &&
-				m.linkTargets.addAmount(run.GetLinkedTraceID(), 1) > maxUsualLinkCount {
+				m.linkTargets.addAmount(run.GetLinkedTraceID(), 1, m.requestNumber) > maxUsualLinkCount {
 				hubLinkCount++
 			}
 			continue
@@ -182,8 +185,9 @@ func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer
 		current.hubLinkCount, hubLinkCount = current.hubLinkCount+hubLinkCount, 0
 		current.majority.addRun(run.GetTraceID(), run.GetSpanCount())
 		if count := run.GetSpanCount(); count >= minVotingRunLength && labels == m.offeredLabels &&
-			m.largeTraces.addAmount(*run.GetTraceID(), count) > maxUsualTraceSpans {
-			current.repeatedSpanCount += count
+			m.largeTraces.addAmount(*run.GetTraceID(), count, m.requestNumber) > maxUsualTraceSpans {
+			entry := m.largeTraces.getEntry(run.GetTraceID())
+			current.repeatedRuns = append(current.repeatedRuns, repeatedRun{entry.id, entry.firstRequest, count})
 		}
 		if current.minNovelty != ignored {
 			current.addLabels(batch, offset, labels, parentIDs)
@@ -272,8 +276,25 @@ func (o *offer) chargeAccount(size float64, delay time.Duration) {
 		account.usage[quota.NovelBytes] += size*float64(o.novelSpanCount)/spanCount +
 			float64(o.novelTraceCount*recordOverhead)
 	}
-	if count := o.majority.spanCount; 2*count > o.spanCount && account.soleTrace.addRequest(o.majority.id, count) {
-		o.repeatedSpanCount = max(o.repeatedSpanCount, count)
+}
+
+// chargeRepeatedSpans adds the quota.RepeatedSpans of o to its account. It requires mutex.
+func (m *Meter) chargeRepeatedSpans(o *offer) {
+	account, chargedCount := o.account, 0
+	chargeRun := func(run repeatedRun) {
+		chargedCount += run.spanCount
+		account.usage[quota.RepeatedSpans] += float64(run.spanCount)
+		account.countedTraces.addRun(run, m.requestNumber)
 	}
-	account.usage[quota.RepeatedSpans] += float64(o.repeatedSpanCount)
+	for _, run := range o.repeatedRuns {
+		chargeRun(run)
+	}
+	id, count := o.majority.id, o.majority.spanCount
+	if 2*count > o.spanCount && account.soleTrace.addRequest(id, count, m.requestNumber) && count > chargedCount {
+		run := repeatedRun{id, account.soleTrace.firstRequest, count - chargedCount}
+		if entry := m.largeTraces.getEntry(&id); entry.id == id {
+			run.firstRequest = min(run.firstRequest, entry.firstRequest)
+		}
+		chargeRun(run)
+	}
 }

@@ -27,15 +27,17 @@ type frequentID struct {
 	lead int
 	// count is the sum of the amounts of id.
 	count int
+	// firstRequest is the requestNumber with which id became the frequent one.
+	firstRequest uint64
 }
 
 // addVote reports whether id is now the frequent one.
-func (f *frequentID) addVote(id model.TraceID, amount int) bool {
+func (f *frequentID) addVote(id model.TraceID, amount int, requestNumber uint64) bool {
 	if id != f.id {
 		if f.lead--; f.lead >= 0 {
 			return false
 		}
-		*f = frequentID{id: id}
+		*f = frequentID{id: id, firstRequest: requestNumber}
 	}
 	f.lead, f.count = min(f.lead+1, maxLead), f.count+amount
 	return true
@@ -61,8 +63,8 @@ type soleTrace struct {
 	startedAt time.Time
 }
 
-func (t *soleTrace) addRequest(id model.TraceID, spanCount int) (isConstant bool) {
-	if !t.addVote(id, spanCount) {
+func (t *soleTrace) addRequest(id model.TraceID, spanCount int, requestNumber uint64) (isConstant bool) {
+	if !t.addVote(id, spanCount, requestNumber) {
 		return false
 	}
 	if t.count == spanCount {
@@ -75,9 +77,13 @@ func (t *soleTrace) addRequest(id model.TraceID, spanCount int) (isConstant bool
 // frequentIDs follows IDs of all services, divided by hash.
 type frequentIDs [frequentIDCount]frequentID
 
+func (f *frequentIDs) getEntry(id *model.TraceID) *frequentID {
+	return &f[foldTraceID(id)%frequentIDCount]
+}
+
 // addAmount returns the sum of the amounts of id, or 0 unless it is frequent.
-func (f *frequentIDs) addAmount(id model.TraceID, amount int) int {
-	if frequent := &f[foldTraceID(&id)%frequentIDCount]; frequent.addVote(id, amount) {
+func (f *frequentIDs) addAmount(id model.TraceID, amount int, requestNumber uint64) int {
+	if frequent := f.getEntry(&id); frequent.addVote(id, amount, requestNumber) {
 		return frequent.count
 	}
 	return 0
