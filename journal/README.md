@@ -246,6 +246,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
 | [merged-row-locations.md](merged-row-locations.md) | A merge failed on damaged row locations (partly open) |
 | [successive-large-traces.md](successive-large-traces.md) | Successive large traces were limited as one trace ID (partly open) |
+| [replaced-claim-first-seen.md](replaced-claim-first-seen.md) | A replaced claim left a wrong `first_seen` |
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |
 | [agent-shutdown.md](agent-shutdown.md) | The agent's shutdown waited for its closed loopback port |
 | [agent-loopback-port.md](agent-loopback-port.md) | The agent's loopback port kept a second agent from starting, and delayed refusals |

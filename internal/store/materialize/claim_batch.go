@@ -63,6 +63,9 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		batch.outcome.Claims = append(batch.outcome.Claims, task)
 	}
 	if err == nil && len(batch.lost) > 0 {
+		if earlier := w.selectTasksThroughLoss(tasks, batch.lost); len(earlier) < len(tasks) {
+			return w.storeClaims(ctx, earlier, limit) // This abandons batch.writer, as an error does.
+		}
 		err = w.replaceClaims(ctx, &batch.outcome, batch.lost, limit)
 	}
 	if err != nil {

@@ -177,6 +177,24 @@ func TestLostClaimIsReplacedByNextIntactTrace(t *testing.T) {
 	})
 }
 
+func TestReplacedClaimInABacklogIsItsFlowsFirstRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost, replacement, later := newTrace(0, 0, 2), newTrace(1, 1, 2), newTrace(2, bucket, 2)
+		lostFlow := newTrace(3, 2, 4)
+		lost.isLost, lostFlow.isLost = true, true
+		f := startFixture(t, 1, newPipeline(1, []*trace{lost, replacement, lostFlow, later}))
+		f.reportBacklog(int(2 * bucket / interval))
+		f.waitUntilIdle()
+		groups := f.readGroups()
+		require.Len(t, groups, 2)
+		for _, group := range groups {
+			require.Equal(t, origin, group.FirstSeen, "record of bucket %s", group.Key.Bucket)
+		}
+		// A flow without an intact trace has no record, but its traces are counted.
+		require.EqualValues(t, 4, f.getTotals().TraceCount)
+	})
+}
+
 func TestRetentionKeepsSharedTraces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old, recent := newTrace(0, 0, 2), newTrace(1, lookback, 4, 0)

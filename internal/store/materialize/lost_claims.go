@@ -1,6 +1,7 @@
 package materialize
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,6 +12,17 @@ import (
 
 // maxSearchedFlows limits the flows in one search, each of which is sent to every partition.
 const maxSearchedFlows = 512
+
+// selectTasksThroughLoss returns the prefix of tasks that ends with the first bucket of lost. The replacement of a lost
+// claim must be stored no later than its flow's later records, which derive FirstSeen from it.
+func (w *worker) selectTasksThroughLoss(tasks []registry.Task, lost []registry.Member) []registry.Task {
+	first := slices.MinFunc(lost, func(a, b registry.Member) int { return cmp.Compare(a.Record.Bucket, b.Record.Bucket) })
+	end := w.settings.GetBucket(first.Record.Bucket).To
+	if count := slices.IndexFunc(tasks, func(task registry.Task) bool { return task.ID.Anchor >= end }); count > 0 {
+		return tasks[:count]
+	}
+	return tasks
+}
 
 // replaceClaims adds to outcome a new claim for each lost claim of outcome.Finished. A trace can win
 // with a request that was never acknowledged and had only one copy, and the loss of that copy must not
