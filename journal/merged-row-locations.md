@@ -11,7 +11,7 @@ of the later entries, but never read those.
 **Fix.** It looks up each such key in the quarantined replicas. If the location is unreadable in all of them, it computes the size and the checksum from
 their row files, and accepts them if two nodes agree. A row that a source has provably deleted no longer fails the merge.
 
-**Test.** Both cases of `TestMergeLocatesTheRowsThatTheIntactReplicaLacks` lost keys without the fix.
+**Test.** Both cases of `TestMergeLocatesTheRowsThatTheIntactReplicaLacks` lost keys without the fix. The tester's script passed in two runs.
 
 **Cost.** Two fields in the scan, and up to two further scans of each source for 8,192 rows, only after such damage.
 

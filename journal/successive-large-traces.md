@@ -11,7 +11,7 @@
 spans as `EndedSpans`, which the leader subtracts from the level. Constant IDs of several hosts overlap, so they still add up.
 
 **Test.** The cases "successive traces of 1.2M spans" and "2 workers with such traces" of `TestOnlyALastingTraceIDOrLinkTargetIsLimited` failed without
-the fix. Three new cases require that concurrent constant IDs are still limited.
+the fix. Three new cases require that concurrent constant IDs are still limited. The tester's script passes.
 
 **Cost.** One byte for each service in a heartbeat, which earlier releases ignore, and up to 64 IDs for a service with large traces.
 

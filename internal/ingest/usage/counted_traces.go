@@ -23,7 +23,7 @@ type countedTrace struct {
 }
 
 // countedTraces follows the trace IDs for which one service has been charged quota.RepeatedSpans. A trace has ended
-// once an ID that began after its last span is charged too. Concurrent IDs therefore add up, but successive ones do not.
+// once an ID that began after its last span is charged too. Concurrent IDs thus add up, but successive ones do not.
 type countedTraces struct {
 	traces []countedTrace
 	// endedSpanCount is the sum of the ended traces' spans that takeEndedSpans has not returned.
