@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -19,53 +20,80 @@ const maxScannedAdditions = 1 << 18
 type flushRequest struct {
 	expiringBefore model.Time
 	endSequence    uint64
+	// isDelegated has an entry for the sequence of each such addition. It is true if a later bucket retains the trace.
+	// That group sends it after the expiry, so an early selection would cause a duplicate.
+	isDelegated map[uint64]bool
+	// acknowledge is called once the worker has listed them.
+	acknowledge func()
 }
 
-// FlushExpiring returns when the export of shard, which this node leads, has passed the additions of the buckets before
-// expiringBefore, or when ctx ends. Those buckets must get no further additions.
+// FlushExpiring returns when the export of shard, which this node leads, has passed or delegated the additions of the
+// buckets before expiringBefore, or when ctx ends. Those buckets must get no further additions.
 func (s *Service) FlushExpiring(ctx context.Context, shard model.Shard, expiringBefore model.Time) error {
 	w := s.workers[shard]
-	sequences, err := w.listExpiring(ctx, expiringBefore)
-	if err != nil || len(sequences) == 0 {
+	isDelegated, err := w.listExpiring(ctx, expiringBefore)
+	if err != nil || len(isDelegated) == 0 {
 		return err
 	}
-	w.flush.Store(&flushRequest{expiringBefore: expiringBefore, endSequence: sequences[len(sequences)-1] + 1})
-	return w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+	listContext, acknowledge := context.WithCancel(ctx)
+	defer acknowledge()
+	sequences := slices.Sorted(maps.Keys(isDelegated))
+	w.flush.Store(&flushRequest{
+		expiringBefore: expiringBefore, endSequence: slices.Max(sequences) + 1, isDelegated: isDelegated,
+		acknowledge: acknowledge,
+	})
+	hasPassedAll := func(state *registry.ShardState) bool {
 		sequences = slices.DeleteFunc(sequences, state.HasExportPassed)
 		return len(sequences) == 0
-	})
+	}
+	// An addition that expires before it is listed would count as an expired trace.
+	if err := w.shard.WaitUntil(listContext, hasPassedAll); listContext.Err() == nil {
+		return err
+	}
+	sequences = slices.DeleteFunc(sequences, func(sequence uint64) bool { return isDelegated[sequence] })
+	return w.shard.WaitUntil(ctx, hasPassedAll)
 }
 
-// listExpiring returns the ascending sequences of the additions after the cursor that may be in a bucket before
-// expiringBefore. It is safe for concurrent use.
-func (w *worker) listExpiring(ctx context.Context, expiringBefore model.Time) (sequences []uint64, _ error) {
+// listExpiring returns flushRequest.isDelegated for the additions after the cursor. It is safe for concurrent use.
+func (w *worker) listExpiring(ctx context.Context, expiringBefore model.Time) (map[uint64]bool, error) {
 	state, err := w.readState(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if state.NextSequence-state.ExportCursor > maxScannedAdditions {
-		return []uint64{state.ExportCursor, state.NextSequence - 1}, nil
+		return map[uint64]bool{state.ExportCursor: false, state.NextSequence - 1: false}, nil
 	}
+	isDelegated := map[uint64]bool{}
 	for from := state.ExportCursor; from < state.NextSequence; {
 		additions, err := w.config.Client.ListAdditions(ctx, w.id, from)
 		if err != nil || len(additions) == 0 {
-			return sequences, err
+			return isDelegated, err
+		}
+		from = additions[len(additions)-1].Sequence + 1
+		additions = slices.DeleteFunc(additions, func(addition registry.Addition) bool {
+			return addition.Member.Record.Bucket >= expiringBefore || state.HasExportPassed(addition.Sequence)
+		})
+		ids := make([]model.TraceID, len(additions))
+		for index, addition := range additions {
+			ids[index] = addition.Member.Trace.ID
+		}
+		retained, err := w.findPreferred(ctx, ids, expiringBefore)
+		if err != nil {
+			return nil, err
 		}
 		for _, addition := range additions {
-			if from = addition.Sequence + 1; addition.Member.Record.Bucket < expiringBefore {
-				sequences = append(sequences, addition.Sequence)
-			}
+			_, isDelegated[addition.Sequence] = retained[addition.Member.Trace]
 		}
 	}
-	return sequences, nil
+	return isDelegated, nil
 }
 
-// getFlush returns the last flushRequest, or the zero value.
+// getFlush returns the last flushRequest, or one without additions.
 func (w *worker) getFlush() flushRequest {
 	if request := w.flush.Load(); request != nil {
 		return *request
 	}
-	return flushRequest{}
+	return flushRequest{acknowledge: func() {}}
 }
 
 // resolveUnsettled selects among the unsettled traces of pending those that have settled since, or that expire. It
@@ -74,14 +102,17 @@ func (w *worker) resolveUnsettled(ctx context.Context) error {
 	flush, state, now := w.getFlush(), w.config.Metadata.GetState(), w.config.Metadata.GetTime()
 	isFlushBlocked := len(w.pending) >= maxPendingTraces && w.nextSequence < flush.endSequence
 	isDue := func(trace *pendingTrace) bool {
-		return trace.isUnsettled && (isFlushBlocked || trace.Member.Record.Bucket < flush.expiringBefore ||
-			isSettled(&trace.Addition, state, now))
+		return trace.isUnsettled && (isFlushBlocked || !trace.isDelegated &&
+			(trace.Member.Record.Bucket < flush.expiringBefore || isSettled(&trace.Addition, state, now)))
 	}
 	var additions []registry.Addition
 	for _, trace := range w.pending {
-		if isDue(trace) {
+		if trace.isDelegated = trace.isDelegated || flush.isDelegated[trace.Sequence]; isDue(trace) {
 			additions = append(additions, trace.Addition)
 		}
+	}
+	if w.nextSequence >= flush.endSequence {
+		flush.acknowledge()
 	}
 	if len(additions) == 0 {
 		return nil

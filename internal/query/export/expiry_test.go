@@ -58,3 +58,16 @@ func TestFlushPassesMoreUnsettledAdditionsThanCanBePending(t *testing.T) {
 		f.requireResult(map[string]int{"expiring": 1, "retained": maxPendingTraces}, metadata.ExportSkips{})
 	})
 }
+
+func TestFlushLeavesATraceToAGroupThatRetainsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
+		f.isCursorHeld.Store(true)
+		key := f.putTraceData("shared")
+		f.addMember(registry.Member{Trace: key}, false)
+		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key}, false)
+		f.expireBuckets(1)
+		f.isCursorHeld.Store(false)
+		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{})
+	})
+}

@@ -29,6 +29,8 @@ type pendingTrace struct {
 	standby *standby
 	// isUnsettled is true if a flush has listed the addition before it has settled. It is not selected yet.
 	isUnsettled bool
+	// isDelegated is flushRequest.isDelegated. If the trace is never sent, the other group counts it.
+	isDelegated bool
 }
 
 func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart == t.partCount }
@@ -108,7 +110,7 @@ func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) e
 	var skips metadata.ExportSkips
 	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
 		_, isRetained := preferred[trace.Member.Trace]
-		if isExpired(trace) && !isRetained && trace.lastSkip == nil && trace.standby == nil {
+		if isExpired(trace) && !isRetained && trace.lastSkip == nil && trace.standby == nil && !trace.isDelegated {
 			skips.ExpiredTraces++
 		}
 		return isExpired(trace)
