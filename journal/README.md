@@ -196,6 +196,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [backoff-marks.md](backoff-marks.md) | The marks did not match the backoff of refused clients |
 | [silent-node.md](silent-node.md) | An SDK stayed on a silent node, and its torn traces were announced |
 | [clock-jumps.md](clock-jumps.md) | A jump of both clocks postdated arrivals and hid refusals |
+| [reused-host-names.md](reused-host-names.md) | A replacement with the same host name ended a silence |
+| [short-partitions.md](short-partitions.md) | A short partition left torn traces unmarked |
 | [short-pauses.md](short-pauses.md) | A short pause left torn traces unmarked |
 | [suspended-machine.md](suspended-machine.md) | A suspended machine backdated arrivals |
 | [late-command.md](late-command.md) | A command that had timed out was applied when the quorum returned |

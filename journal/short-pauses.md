@@ -14,5 +14,5 @@ machine. It counts only if the node finds an abandoned or incomplete request wit
 
 **Cost.** A pause of 250 ms to 3 s delays decisions by up to 1 s and a heartbeat more. A counted pause marks records until 7.5 s after its end, for a Collector's first retry.
 
-**Limits.** A client that gives up within 3 s while it is still connecting leaves no request, so nothing is marked. A partition that ends before its node is marked down
-is no pause, and is not covered either. Neither case was run.
+**Limits.** A client that gives up within 3 s while it is still connecting leaves no request, so nothing is marked
+(`TestClientThatTimesOutInTheHandshakeIsReportedAsAbandoned`, an expected failure). A [partition](short-partitions.md) is no pause, and has its own check.

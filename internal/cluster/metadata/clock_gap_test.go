@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 // runClockGapTest calls test for the leader and for a follower of three nodes that have run for a minute.
@@ -153,4 +155,42 @@ func TestShortPauseCountsAsRefusalOnlyWithAnAbandonedRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// checkArrivalAfterJump advances the clocks of nodes by jump. It fails if nodes[0] then postdates a request.
+func (c *testCluster) checkArrivalAfterJump(jump time.Duration, nodes ...*testNode) error {
+	for _, node := range nodes {
+		node.advanceClocks(jump)
+	}
+	require.NoError(c, nodes[0].CorrectSuspension())
+	if lead := nodes[0].GetTime().Sub(model.Time(time.Now().UnixMilli())); lead > clockLeadTolerance {
+		return fmt.Errorf("an arrival is postdated by %s after a jump of %s", lead, jump)
+	}
+	return nil
+}
+
+func TestJumpBelowTheMinimumGapChangesNoArrival(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		_, others := c.findLeader()
+		failure = c.checkArrivalAfterJump(140*time.Millisecond, others[0])
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
+func TestJumpOfAllLiveVotersChangesNoArrival(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, 3, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, others := c.findLeader()
+		others[1].stop()
+		time.Sleep(time.Minute)
+		failure = c.checkArrivalAfterJump(8*time.Second, others[0], leader)
+	})
+	knownissues.ExpectFailure(t, failure)
 }

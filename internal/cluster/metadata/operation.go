@@ -33,6 +33,8 @@ type operation struct {
 	AddLoss         *model.TimeRange    `cbor:",omitempty"`
 
 	RecordOptions *Options `cbor:",omitempty"`
+	// RecordAddresses needs model.FormatVersion5.
+	RecordAddresses []*resolvedAddress `cbor:",omitempty"`
 
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
@@ -75,6 +77,8 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 	case o.RecordOptions != nil:
 		state.editMember(o.Caller.Node).Options = o.RecordOptions
 		return nil
+	case o.RecordAddresses != nil:
+		return state.setResolvedAddresses(o.RecordAddresses)
 	case o.AddLoss != nil:
 		state.addLossRange(*o.AddLoss)
 		return nil

@@ -46,6 +46,8 @@ type refusalRecorder struct {
 	// pauseStart is that of the last pause below minMarkedPause, which can count until the monotonic time pauseExpiresAt.
 	pauseStart     model.Time
 	pauseExpiresAt time.Duration
+	// isolationStart is the start of the refusal that measureIsolation may record, or zero.
+	isolationStart model.Time
 
 	// fileLock is held during a write.
 	fileLock *semaphore.Weighted
@@ -147,12 +149,15 @@ func (s *Service) EndCommitWait(start model.Time, isCommitted bool) {
 	}
 }
 
-// getOldestCommitWait returns NodeStatus.OldestCommitWait, for which a recent pause counts as a wait. It must precede
-// listPendingRefusals.
+// getOldestCommitWait returns NodeStatus.OldestCommitWait, for which a recent pause or a possible partition counts as a
+// wait. It must precede listPendingRefusals.
 func (s *Service) getOldestCommitWait() (oldest model.Time) {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	oldest = s.getRecentPauseStartLocked()
+	if start := s.refusals.isolationStart; start != 0 {
+		oldest = min(cmp.Or(oldest, start), start)
+	}
 	for start := range s.refusals.waitCounts {
 		oldest = min(cmp.Or(oldest, start), start)
 	}

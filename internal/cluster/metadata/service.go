@@ -197,12 +197,14 @@ func (s *Service) runMembership(ctx context.Context) error {
 	tasks.Go(func() error { return s.maintainStateCopy(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
 	tasks.Go(func() error { return s.watchRemovedFounders(ctx) })
-	tasks.Go(func() error {
-		if s.WaitUntilJoined(ctx) == nil {
-			s.probePeers(ctx)
-		}
-		return nil
-	})
+	for _, runTask := range []func(context.Context){s.probePeers, s.recordResolvedAddresses, s.watchIsolation} {
+		tasks.Go(func() error {
+			if s.WaitUntilJoined(ctx) == nil {
+				runTask(ctx)
+			}
+			return nil
+		})
+	}
 	tasks.Go(func() error {
 		defer stopLeading()
 		defer s.sendLastHeartbeat(leaderContext)

@@ -47,7 +47,7 @@ func (s *State) isSilenceObsolete(times model.TimeRange) bool {
 
 func (s *State) addSilence(member *Member) {
 	times := model.TimeRange{From: s.Time, To: s.Time.Add(maxSilenceDuration)}
-	s.Silences = append(slices.Clip(s.Silences), Silence{times, member.Address})
+	s.Silences = append(slices.Clip(s.Silences), Silence{times, cmp.Or(member.ResolvedAddress, member.Address)})
 }
 
 // silenceProbe has the cluster times at which the leader started its probes of one address.

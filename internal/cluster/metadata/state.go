@@ -102,6 +102,9 @@ type Member struct {
 	Process model.Process
 	// Address is the node's peer address.
 	Address string
+	// ResolvedAddress is Address with the IP address at which Process has answered. It is empty until then, and if Address
+	// has no host name. It needs model.FormatVersion5.
+	ResolvedAddress string `cbor:",omitempty"`
 	// APIAddress is the address of the node's HTTP API, for display.
 	APIAddress string
 	Machine    string
