@@ -20,4 +20,5 @@ Two alternatives were rejected:
 `status` prints, and checks the marks. `emptied_groups_test.go` in `internal/cluster/metadata` covers the refusals and the return of the previous disks.
 
 **Cost.** A status request probes each leaderless group whose voters are up, for at most 1 s. An interrupted command can leave its marks although the
-previous disks return. A group with a quarantined replica is not reported as emptied, because that replica may yet be merged.
+previous disks return. A group with a quarantined replica is not reported as emptied, because that replica may yet be merged
+(`TestEmptiedGroupWithAQuarantinedReplicaIsReported`).

@@ -30,6 +30,7 @@ The 56 and 54 acknowledged traces that were missing were in marked buckets.
 **Cost.** One synced write of the state every 5 s on each node outside the group, or every 250 ms per member. It was not measured at scale. The recovery
 waits until two such intervals have passed since the copy. Its marks can cover buckets that have lost nothing.
 
-**Limits.** A drain or service limit that only later versions had is forgotten. The wait assumes that one survivor could write its copy until the failure.
+**Limits.** A drain or service limit that only later versions had is forgotten (`TestStaleCopyKeepsALaterDrain`,
+`TestStaleCopyKeepsALaterServiceLimit`). The wait assumes that one survivor could write its copy until the failure.
 Before format version 5 there is no copy (`TestRestartedSurvivorsRecoverDestroyedMetadataAtFormatVersion4`): a node that is rolled back to an earlier
 release would keep its file while its shards advance.

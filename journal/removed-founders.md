@@ -18,5 +18,6 @@ an intended new cluster with other IDs.
 
 **Cost.** While `seeds` names a removed node, or has host names in a cluster that has removed any node, up to about 28 members make three calls a second each.
 
-**Limit.** Removed founders that no member has among its first three seeds, or that are cut off at their start, create a separate cluster.
+**Limit.** Removed founders that no member has among its first three seeds, or that are cut off at their start, create a separate cluster
+(`TestRemovedFoundersThatAreNoSeedsOfAMemberJoinAgain`, `TestRemovedFoundersThatAreCutOffAtTheirStartJoinAgain`).
 An intended new cluster on those machines has the same disks, arguments and messages.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/platform/host"
 	"flowdedup/test/knownissues"
 )
@@ -105,5 +106,28 @@ func TestMergeLosesNoEntryIfBothReplicasHaveDamagedBatchCounters(t *testing.T) {
 		}
 		f.Nodes[2].Start()
 		knownissues.ExpectFailure(t, f.checkCommittedKeys())
+	})
+}
+
+// `flowdedup status` names a group as emptied, and `declare-lost` accepts its running nodes, only after HasNoReplica.
+func TestEmptiedGroupWithAQuarantinedReplicaIsReported(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		hasNoReplica := func() bool {
+			return f.Nodes[1].GetInstance().Service.HasNoReplica(t.Context(), testGroup, consensustest.ListPeers(0, 1, 2))
+		}
+		f.writeRandomValues()
+		f.startWithDamagedValues(0)
+		for _, node := range f.Nodes[1:] {
+			node.WipeDisk()
+			node.Start()
+		}
+		var failure error
+		if _, err := f.callLeader(f.client, "key0", "", time.Minute); err != nil && !hasNoReplica() {
+			failure = fmt.Errorf("HasNoReplica is false for a group that serves no read: %w", err)
+		}
+		f.Nodes[0].WipeDisk()
+		f.Nodes[0].Start()
+		f.WaitUntil("no node has a replica", hasNoReplica)
+		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/test/knownissues"
 )
 
 // removeFounders removes and empties the first three of c.nodes, and returns them.
@@ -70,4 +72,26 @@ func TestAddressesOfRemovedFoundersCanHoldASeparateCluster(t *testing.T) {
 			require.NotEqual(c, nodes[3].GetState().ClusterID, founders[0].GetState().ClusterID)
 		})
 	}
+}
+
+func TestRemovedFoundersThatAreCutOffAtTheirStartJoinAgain(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, _ []*testNode) {
+		c.removeFounders()
+		c.startSecondCluster()
+		c.world.Heal()
+		time.Sleep(time.Minute)
+		knownissues.ExpectFailure(c, c.checkNoSecondCluster())
+	})
+}
+
+func TestRemovedFoundersThatAreNoSeedsOfAMemberJoinAgain(t *testing.T) {
+	t.Parallel()
+	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
+		founders := c.removeFounders()
+		c.setSeeds([]string{"node3:1", "node4:1", "node5:1"}, nodes[3:]...)
+		c.startNodes(founders...)
+		time.Sleep(time.Minute)
+		knownissues.ExpectFailure(c, c.checkNoSecondCluster())
+	})
 }

@@ -1,12 +1,14 @@
 package metadata
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
@@ -28,6 +30,21 @@ func (c *testCluster) restartSurvivors(survivors ...*testNode) {
 	c.crashNodes(c.nodes...)
 	startWithoutWaiting(survivors...)
 	time.Sleep(5 * time.Second)
+}
+
+// recoverFromStaleCopy returns the state that survivors recover from a copy that precedes the call of runCommand.
+func (c *testCluster) recoverFromStaleCopy(survivors []*testNode, lost []model.NodeID, runCommand func() error) *State {
+	stale, err := host.ReadFile(survivors[0].config.Host.Disk, survivors[0].getStateCopyPath())
+	require.NoError(c, err)
+	require.NoError(c, runCommand())
+	time.Sleep(2 * time.Second)
+	for _, node := range survivors {
+		node.stop()
+		require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), stale))
+	}
+	c.restartSurvivors(survivors...)
+	require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+	return survivors[0].GetState()
 }
 
 func TestRestartedSurvivorsContinueFromTheirCopyOfTheMetadata(t *testing.T) {
@@ -61,17 +78,38 @@ func TestStaleCopyRestoresNoEarlierRetention(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		const retention = 1000 * time.Hour
-		stale, err := host.ReadFile(survivors[0].config.Host.Disk, survivors[0].getStateCopyPath())
-		require.NoError(c, err)
-		require.NoError(c, survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention}))
-		time.Sleep(2 * time.Second)
-		for _, node := range survivors {
-			node.stop()
-			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), stale))
+		state := c.recoverFromStaleCopy(survivors, lost, func() error {
+			return survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention})
+		})
+		require.Equal(c, retention, state.Limits.Retention)
+	})
+}
+
+func TestStaleCopyKeepsALaterDrain(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		state := c.recoverFromStaleCopy(survivors, lost, func() error {
+			return survivors[0].SetDraining(c.newContext(), "node5", true)
+		})
+		var failure error
+		if !state.Members["node5"].IsDraining {
+			failure = errors.New("node5 is not draining after the recovery")
 		}
-		c.restartSurvivors(survivors...)
-		require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
-		require.Equal(c, retention, survivors[0].GetState().Limits.Retention)
+		knownissues.ExpectFailure(c, failure)
+	})
+}
+
+func TestStaleCopyKeepsALaterServiceLimit(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		state := c.recoverFromStaleCopy(survivors, lost, func() error {
+			return survivors[0].SetServiceLimit(c.newContext(), ServiceLimitChange{Service: "batch", Mode: quota.Fixed})
+		})
+		var failure error
+		if !state.ServiceLimits["batch"].IsActive() {
+			failure = errors.New(`the service "batch" has no limit after the recovery`)
+		}
+		knownissues.ExpectFailure(c, failure)
 	})
 }
 
