@@ -113,6 +113,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [saturated-cores.md](saturated-cores.md) | A cluster on saturated cores stays unavailable (open) |
 | [slow-machine.md](slow-machine.md) | One slow machine kept the cluster behind |
 | [slow-machine-after-suspension.md](slow-machine-after-suspension.md) | A slow machine regained all of its work after a suspension |
+| [slow-reads-delay-sealing.md](slow-reads-delay-sealing.md) | A disk with slow reads delayed sealing, and its node was not evicted |
 | [shared-resources.md](shared-resources.md) | Input that the specification allows is refused (open) |
 | [unreadable-spans.md](unreadable-spans.md) | Acknowledged spans exceeded the memory of a read |
 | [costly-requests.md](costly-requests.md) | One request stalled the cluster or exceeded the memory budget |

@@ -108,6 +108,7 @@ type observedNode struct {
 	pausedAddresses  []string
 	reachability     reachabilityObserver
 	share            workShare
+	suspectDisk      stallDetector
 	// startedAt is when the leader learned of the process, and crashCount counts the consecutive crashes before it.
 	startedAt  time.Duration
 	crashCount int

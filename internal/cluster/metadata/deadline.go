@@ -31,3 +31,7 @@ func (s *State) getRefusalLag() time.Duration {
 
 // getTargetLag returns the expected excess lag at which the cluster accepts spans as fast as it finishes them.
 func (s *State) getTargetLag() time.Duration { return s.getRefusalLag() / 2 }
+
+// isSealingBehind reports whether the excess lag of Cursor exceeds getTargetLag. Unlike IsBehind, it covers incomplete
+// shapes, fragment checks and links.
+func (s *State) isSealingBehind() bool { return s.getLag(s.Cursor)-getNormalLag(s) > s.getTargetLag() }

@@ -87,6 +87,7 @@ func (c *controller) detectFaults(state *State, now time.Duration) {
 	for id, node := range c.nodes {
 		evictedFor, isReported := state.GetEvictionFault(id), reportCounts[id] >= minReporterCount
 		isUnreachable := node.reachability.checkUnreachable(isReported && !isOverloaded, node.lastSeenAt)
+		hasSlowDisk := node.checkSlowDisk(state, medians, now)
 		var fault Fault
 		switch {
 		case node.crashCount >= recurrenceCount && now-node.startedAt < minProbation:
@@ -100,7 +101,7 @@ func (c *controller) detectFaults(state *State, now time.Duration) {
 			fault = FaultUnreachable
 		case node.resumptionCount >= recurrenceCount && now-node.resumedAt < downTimeout && !areSeveralSilent:
 			fault = FaultFlapping
-		case hasSlowDisk(state, node, medians):
+		case hasSlowDisk:
 			fault = FaultSlowDisk
 		}
 		if fault != "" {

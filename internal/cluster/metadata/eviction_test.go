@@ -81,6 +81,57 @@ func TestSlowReadsEvictOnlyOnceDecisionsAreBehind(t *testing.T) {
 	}
 }
 
+// delaySealing reports ShardProgress.Cursor earlier by delay, and leaves CompleteCursor current.
+func (l *controlLoop) delaySealing(delay time.Duration) {
+	l.editHeartbeats(func(request *heartbeatRequest) {
+		for index, progress := range request.Status.Shards {
+			request.Status.Shards[index].Cursor = progress.Cursor.Add(-delay)
+		}
+	}, "node0", "node1", "node2")
+}
+
+func TestSlowReadsEvictOnceSealingIsBehind(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.ReadLatency = 200 * time.Millisecond }, "node1")
+	loop.delaySealing(20 * time.Second)
+	loop.requireAllLive(120)
+	loop.delaySealing(time.Hour)
+	loop.runSteps(25)
+	require.False(t, loop.state.IsBehind())
+	require.Equal(t, FaultSlowDisk, loop.controller.describeCluster(loop.state, loop.now).Nodes[1].Fault)
+	require.True(t, loop.state.Members["node1"].IsDown)
+	require.Zero(t, loop.state.countLoads()["node1"].leaderCount)
+}
+
+func TestSealingBacklogOfABusyClusterEvictsNobody(t *testing.T) {
+	t.Parallel()
+	const highLatency = 400 * time.Millisecond
+	for name, test := range map[string]struct {
+		node1, others NodeStatus
+		// idleInterval is the period, in seconds, with which node1 reports no latency.
+		idleInterval int
+	}{
+		"all disks are busy": {node1: NodeStatus{ReadLatency: highLatency}, others: NodeStatus{ReadLatency: highLatency / 8}},
+		"overloaded node":    {node1: NodeStatus{ReadLatency: highLatency, IsOverloaded: true}},
+		"starved process":    {node1: NodeStatus{ReadLatency: highLatency, SchedulingDelay: highLatency / 2}},
+		"bursts of reads":    {node1: NodeStatus{ReadLatency: highLatency}, idleInterval: 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop := startControlLoop(t, newTestState(t, 3))
+			loop.delaySealing(time.Hour)
+			loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.ReadLatency = test.others.ReadLatency }, "node0", "node2")
+			loop.editHeartbeats(func(r *heartbeatRequest) {
+				if test.idleInterval == 0 || int(loop.now.Seconds())%test.idleInterval != 0 {
+					r.Status.ReadLatency, r.Status.IsOverloaded = test.node1.ReadLatency, test.node1.IsOverloaded
+					r.Status.SchedulingDelay = test.node1.SchedulingDelay
+				}
+			}, "node1")
+			loop.requireAllLive(180)
+		})
+	}
+}
+
 func TestProbationDoublesWithEachFault(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))

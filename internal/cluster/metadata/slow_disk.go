@@ -13,8 +13,11 @@ const (
 	// exceed slowDiskFactor times the median, because overload slows the disks of all nodes.
 	SlowDiskLatency = 300 * time.Millisecond
 	slowDiskFactor  = 10
-	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency, once decisions are behind.
+	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency, once decisions or sealing lag.
 	SuspectDiskLatency = 100 * time.Millisecond
+	// suspectDiskTimeout is how long SuspectDiskLatency must be exceeded if only sealing is behind. A large trace also
+	// delays sealing, and causes a burst of reads on the nodes that hold its spans.
+	suspectDiskTimeout = 20 * time.Second
 	// A disk operation may wait this often for a processor, which is part of its measured latency.
 	processorWaitCount = 4
 )
@@ -45,22 +48,27 @@ func (c *controller) getMedianLatencies(now time.Duration) *diskLatencies {
 	return &diskLatencies{write: writes[len(writes)/2], read: reads[len(reads)/2]}
 }
 
-// hasSlowDisk reports whether node has FaultSlowDisk. Such a node still makes progress, but every reader waits for it.
-func hasSlowDisk(state *State, node *observedNode, medians *diskLatencies) bool {
-	if medians == nil {
-		return false
-	}
-	status := &node.status
-	isEvicted := state.GetEvictionFault(node.process.Node) == FaultSlowDisk
-	if !isEvicted && max(status.WriteLatency, status.ReadLatency) <= processorWaitCount*status.SchedulingDelay {
-		return false
-	}
+// isSuspectDisk reports whether a latency of status exceeds SuspectDiskLatency and slowDiskFactor times its median.
+func isSuspectDisk(status *NodeStatus, medians *diskLatencies) bool {
+	return medians != nil && (status.WriteLatency > max(SuspectDiskLatency, slowDiskFactor*medians.write) ||
+		status.ReadLatency > max(SuspectDiskLatency, slowDiskFactor*medians.read))
+}
+
+// checkSlowDisk updates n.suspectDisk, and reports whether n has FaultSlowDisk. Such a node still makes progress, but
+// every reader waits for it.
+func (n *observedNode) checkSlowDisk(state *State, medians *diskLatencies, now time.Duration) bool {
+	status := &n.status
+	isStarved := max(status.WriteLatency, status.ReadLatency) <= processorWaitCount*status.SchedulingDelay
 	// The disk of an overloaded node may only have more work than the others.
-	if state.IsBehind() && !status.IsOverloaded || isEvicted {
-		return status.WriteLatency > max(SuspectDiskLatency, slowDiskFactor*medians.write) ||
-			status.ReadLatency > max(SuspectDiskLatency, slowDiskFactor*medians.read)
+	isSuspect := isSuspectDisk(status, medians) && !isStarved && !status.IsOverloaded
+	suspectDuration := n.suspectDisk.measureStall(0, isSuspect, now)
+	switch {
+	case state.GetEvictionFault(n.process.Node) == FaultSlowDisk:
+		return isSuspectDisk(status, medians)
+	case isSuspect && state.IsBehind(), suspectDuration > suspectDiskTimeout && state.isSealingBehind():
+		return true
 	}
-	return status.WriteLatency > max(SlowDiskLatency, slowDiskFactor*medians.write)
+	return medians != nil && !isStarved && status.WriteLatency > max(SlowDiskLatency, slowDiskFactor*medians.write)
 }
 
 // needsSlowDisk reports whether a member with a slow disk must stay up beside otherCount available members. It must
