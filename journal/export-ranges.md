@@ -47,3 +47,12 @@ their traces that B does not retain, so it tells whether the two sets are disjoi
 so A must keep a state that identifies its set, at least n bits, until B returns. Otherwise it must stop expiring. Both grow without a bound.
 
 A fix for the case that all shards are available has to replicate for each addition whether it is selected, independently of the backend, which is a new table and command.
+
+### During a wait for the backend
+
+An independent test of the clients counted 612 and 631 expired traces of 600 in a total outage with links, without a leader change. A worker lists nothing while it
+waits for the backend. Expiry now [waits up to 20 s](expiring-group-export.md) for the export, which exceeds its backoff of 8 s. Three real nodes then counted
+exactly 600 in two runs with status 503, and in two with a backend that hung. With `Retry-After: 100` they counted 1,100.
+
+`TestDeliveredTraceIsNotCountedAsExpiredAfterABackoff` passes. The variants `AfterALongRetryDelay` and `AfterARequestTimeout` are expected to fail. No fix was built:
+the worker would have to list during a request or a wait, and both occur within a batch that refers to its pending traces.

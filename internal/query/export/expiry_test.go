@@ -2,15 +2,21 @@ package export
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
+	"flowdedup/test/knownissues"
 )
 
 // expireBuckets removes the buckets before expiringBefore, after a flush that must succeed.
@@ -70,4 +76,53 @@ func TestFlushLeavesATraceToAGroupThatRetainsIt(t *testing.T) {
 		f.isCursorHeld.Store(false)
 		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{})
 	})
+}
+
+// checkCountAfterAWait lets a group expire while the first request waits because of firstReply. It returns an error if
+// that group's trace counts as expired although another group has delivered it.
+func checkCountAfterAWait(t *testing.T, scheme string, firstReply reply) error {
+	f := startFixture(t, scheme, func([]string, int) (result reply) {
+		result, firstReply = firstReply, reply{}
+		return result
+	})
+	retained := registry.RecordKey{Bucket: 2}
+	f.addMember(registry.Member{Record: retained, Trace: f.putTraceData("first")}, true)
+	time.Sleep(5 * time.Second)
+	f.addMember(registry.Member{Record: retained, Trace: f.storeTrace("shared")}, false)
+	const flushTimeout = 20 * time.Second // This is that of the package materialize.
+	ctx, cancel := context.WithTimeout(t.Context(), flushTimeout)
+	defer cancel()
+	_ = f.service.FlushExpiring(ctx, 0, 1)
+	f.updateStore(func() { f.state.ExpiredBefore = 1 })
+	time.Sleep(10 * time.Minute)
+	require.Positive(t, f.getDeliveries()["shared"])
+	if count := f.service.GetStatus().Skips.ExpiredTraces; count > 0 {
+		return fmt.Errorf("%d traces count as expired, expected 0", count)
+	}
+	return nil
+}
+
+func TestDeliveredTraceIsNotCountedAsExpiredAfterABackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, checkCountAfterAWait(t, "grpc", newThrottlingReply(t, maxRetryDelay)))
+	})
+}
+
+func TestDeliveredTraceIsNotCountedAsExpiredAfterALongRetryDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownissues.ExpectFailure(t, checkCountAfterAWait(t, "grpc", newThrottlingReply(t, time.Minute)))
+	})
+}
+
+func TestDeliveredTraceIsNotCountedAsExpiredAfterARequestTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownissues.ExpectFailure(t, checkCountAfterAWait(t, "http", reply{httpStatus: withholdResponse}))
+	})
+}
+
+func newThrottlingReply(t *testing.T, retryDelay time.Duration) reply {
+	retryInfo := &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)}
+	throttling, err := status.New(codes.Unavailable, "busy").WithDetails(retryInfo)
+	require.NoError(t, err)
+	return reply{grpcError: throttling.Err()}
 }
