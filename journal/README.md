@@ -211,6 +211,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [pattern-limit-healthy-names.md](pattern-limit-healthy-names.md) | The limit of a name pattern rejected healthy services (partly open) |
 | [backlog-limits.md](backlog-limits.md) | Backlogs started automatic limits, and two bounds of fixed limits were wrong (partly open) |
 | [large-backlogs.md](large-backlogs.md) | The agent discarded a backlog that exceeded the logs or the memory (partly open) |
+| [backlog-storing-time.md](backlog-storing-time.md) | The agent discarded a backlog that exceeded the storing time or the store's pace (partly open) |
 | [delayed-floods.md](delayed-floods.md) | A flood of delayed spans made the cluster refuse every service |
 | [overload-thresholds.md](overload-thresholds.md) | Thresholds that differ from the second release's documentation (open) |
 | [first-service-flood.md](first-service-flood.md) | A flood of a new cluster's first service was not limited |

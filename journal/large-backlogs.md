@@ -21,6 +21,6 @@ discarded. With it, none was in two runs, and no request of a service that sent 
 for over 7 minutes or exceeds what the outage explains.
 
 **Open.** The limits for store space, storing time and one trace ID (`TestBacklogThatExceedsTheStoringTimeIsNotDiscarded`,
-`TestBacklogThatExceedsTheStoresPaceIsNotDiscarded`). They were not attempted. Store space returns only over the retention, so retries would block an agent for hours. A request of several services still gets
+`TestBacklogThatExceedsTheStoresPaceIsNotDiscarded`). The first two [were attempted later](backlog-storing-time.md). Store space returns only over the retention, so retries would block an agent for hours. A request of several services still gets
 a partial success (`TestBacklogInARequestOfSeveralServicesIsNotDiscarded`). `TestBacklogOfOneTraceIDIsNotDiscarded` and
 `TestBacklogWithAConstantDelayIsNotDiscarded` show the other two cases.

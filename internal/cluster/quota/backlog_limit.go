@@ -6,8 +6,12 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// A backlog that would fill the logs or the memory gets a limit with the cause Backlog. It refuses only delayed spans,
-// which clients retry, and it ends when there is space again. A large backlog thus arrives in several bursts.
+// A backlog that would exhaust the logs, the memory or the storing time gets a limit with the cause Backlog. It refuses
+// only delayed spans, which clients retry, and it ends when there is space again. A large backlog thus arrives in
+// several bursts.
+
+// storingResumptionFill is the part of each bucket of StoringTime that may be used when a Backlog limit ends.
+const storingResumptionFill = 0.5
 
 // deferral is what a Policy remembers of the successive Backlog limits of one service.
 type deferral struct {
@@ -38,10 +42,16 @@ func (d *deferral) recordStart(input Input, delaySeconds float64) (isGrowing boo
 // getMaxBacklogLimitTime exceeds the time for which resource holds a burst. A later shortage has another cause.
 func getMaxBacklogLimitTime(settings model.Settings, resource Resource) time.Duration {
 	duration := 2*settings.Window + recentTime
-	if resource == LogSpace {
+	if resource != AssemblyMemory {
 		duration += settings.Lookback
 	}
 	return duration
+}
+
+// canDeferOverflow reports whether bucket is one of StoringTime, and drains at usualRateFactor times the service's
+// usual span rate. Otherwise a backlog would block its queue for longer than its outage, or for ever.
+func (h *serviceHistory) canDeferOverflow(bucket *leakyBucket) bool {
+	return bucket.resource == StoringTime && h.backlogs[Spans].usualRate*h.recent.getPerSpan(bucket.measure) < bucket.rate
 }
 
 // startBacklogLimit returns nil unless the delay of a service explains its excess in measure.
@@ -61,6 +71,9 @@ func (p *Policy) startBacklogLimit(input Input, history *serviceHistory, resourc
 
 // getResumptionFill returns the fill of resource that leaves space for the next burst of a backlog.
 func (p *Policy) getResumptionFill(window time.Duration, resource Resource, estimate *backlogEstimate) float64 {
+	if resource == StoringTime {
+		return storingResumptionFill
+	}
 	trend, usualRatio := p.fullestLog, p.usualLogRatio
 	if resource != LogSpace {
 		usualSpanCount := p.total.Baseline[Spans] / p.baselineWeight * window.Seconds()
@@ -74,18 +87,17 @@ func (p *Policy) getResumptionFill(window time.Duration, resource Resource, esti
 func (p *Policy) updateBacklogLimit(input Input, name string, limit *Limit, buckets *bucketSet) *Limit {
 	history := p.services[name]
 	history.deferral.lastLimitedAt = input.Time
-	if history.hasTimelyFlood(input.Settings.Window) || history.findOverflow(buckets) != nil {
+	if history.hasTimelyFlood(input.Settings.Window) || history.findOverflow(buckets, true) != nil {
 		input.CanDeferBacklogs = false
 		if replacement := p.findLimit(input, name, buckets); replacement != nil {
 			history.causeSeenAt = input.Time
 			return replacement
 		}
 	}
-	fill := p.memory.fill
-	if limit.Resource == LogSpace {
-		fill = p.fullestLog.fill * p.logGrowth
-	}
-	if fill <= limit.Threshold || input.Time.Sub(limit.Since) > getMaxBacklogLimitTime(input.Settings, limit.Resource) {
+	isFull := limit.Resource == AssemblyMemory && p.memory.fill > limit.Threshold ||
+		limit.Resource == LogSpace && p.fullestLog.fill*p.logGrowth > limit.Threshold ||
+		history.exceedsFill(buckets, StoringTime, storingResumptionFill)
+	if !isFull || input.Time.Sub(limit.Since) > getMaxBacklogLimitTime(input.Settings, limit.Resource) {
 		return nil
 	}
 	return limit

@@ -16,6 +16,8 @@ type testBacklog struct {
 	outage time.Duration
 	// hasConstantDelay models many agents that each deliver a whole queue in turn.
 	hasConstantDelay bool
+	// limitDelay is the time until the nodes apply a limit.
+	limitDelay time.Duration
 }
 
 // deliverBacklog returns an error if a limit rejects spans of backlog.
@@ -27,14 +29,15 @@ func (c *testCluster) deliverBacklog(t *testing.T, backlog testBacklog) error {
 	for queuedSeconds, deadline := backlog.outage.Seconds(), c.now.Add(backlog.outage); queuedSeconds > 0; {
 		require.Less(t, c.now, deadline)
 		delivered, limit := new(Usage), c.limits["checkout"]
-		if queuedSeconds++; limit == nil {
+		if limit != nil && !limit.IsForBacklog() {
+			return errors.New(limit.GetReason())
+		}
+		if queuedSeconds++; limit == nil || c.now.Sub(limit.Since) < backlog.limitDelay {
 			delivered.Add(&backlog.usual, min(queuedSeconds, 50))
 			if delivered[DelaySeconds] = delivered[Spans] * queuedSeconds; backlog.hasConstantDelay {
 				delivered[DelaySeconds] = delivered[Spans] * backlog.outage.Seconds() / 2
 			}
 			queuedSeconds -= 50
-		} else if !limit.IsForBacklog() {
-			return errors.New(limit.GetReason())
 		}
 		c.services["checkout"] = delivered
 		require.Less(t, c.runFor(time.Second), 1.0)
@@ -43,8 +46,8 @@ func (c *testCluster) deliverBacklog(t *testing.T, backlog testBacklog) error {
 }
 
 // checkBacklog is deliverBacklog, and requires that an error contains expectedReason.
-func checkBacklog(t *testing.T, backlog testBacklog, expectedReason string) error {
-	err := newTestCluster().deliverBacklog(t, backlog)
+func (c *testCluster) checkBacklog(t *testing.T, backlog testBacklog, expectedReason string) error {
+	err := c.deliverBacklog(t, backlog)
 	if err != nil {
 		require.ErrorContains(t, err, expectedReason)
 	}
@@ -58,14 +61,15 @@ func TestBacklogThatExceedsTheMemoryIsNotDiscarded(t *testing.T) {
 
 func TestBacklogWithAConstantDelayIsNotDiscarded(t *testing.T) {
 	usual := Usage{Spans: 40_000, Bytes: 40_000}
-	err := checkBacklog(t, testBacklog{usual: usual, outage: time.Hour, hasConstantDelay: true}, string(SpanRate))
+	backlog := testBacklog{usual: usual, outage: time.Hour, hasConstantDelay: true}
+	err := newTestCluster().checkBacklog(t, backlog, string(SpanRate))
 	knownissues.ExpectFailure(t, err)
 }
 
 // The usual traffic is a fifth of maxOneTraceRate.
 func TestBacklogOfOneTraceIDIsNotDiscarded(t *testing.T) {
 	usual := Usage{Spans: 4000, Bytes: 4000, RepeatedSpans: 4000}
-	err := checkBacklog(t, testBacklog{usual: usual, outage: time.Hour}, string(ConstantTraceID))
+	err := newTestCluster().checkBacklog(t, testBacklog{usual: usual, outage: time.Hour}, string(ConstantTraceID))
 	knownissues.ExpectFailure(t, err)
 }
 
@@ -79,13 +83,88 @@ func TestFloodOfANewServiceWithASlowClockIsNoBacklog(t *testing.T) {
 }
 
 func TestBacklogThatExceedsTheStoringTimeIsNotDiscarded(t *testing.T) {
-	usual := Usage{Spans: 8000, Bytes: 8000, HubLinks: 8000}
-	knownissues.ExpectFailure(t, newTestCluster().deliverBacklog(t, testBacklog{usual: usual, outage: time.Hour}))
+	for name, test := range map[string]struct {
+		usual          Usage
+		areLinksBehind bool
+	}{
+		"links":         {usual: Usage{Spans: 8000, Bytes: 8000, HubLinks: 8000}},
+		"new flows":     {usual: Usage{Spans: 8000, Bytes: 8000, NovelSpans: 8000, NovelTraces: 8000}},
+		"lagging links": {usual: Usage{Spans: 8000, Bytes: 8000, HubLinks: 2000}, areLinksBehind: true},
+		"short logs":    {usual: Usage{Spans: 8000, Bytes: 1.6e6, HubLinks: 20_000}},
+	} {
+		for _, limitDelay := range []time.Duration{0, 2 * time.Second} {
+			cluster, maxRate := newTestCluster(), 12.0*storingRatePerCore
+			if cluster.areLinksBehind = test.areLinksBehind; test.areLinksBehind {
+				maxRate /= behindDivisor
+			}
+			backlog := testBacklog{usual: test.usual, outage: time.Hour, limitDelay: limitDelay}
+			require.NoError(t, cluster.deliverBacklog(t, backlog), name)
+			// The service may owe maxStoringBacklog, and what arrives until a limit applies.
+			maxOwed := maxRate*maxStoringBacklog.Seconds() +
+				50*(test.usual[HubLinks]+test.usual[NovelTraces])*(limitDelay+time.Second).Seconds()
+			owed := 0.0
+			for _, accepted := range cluster.accepted {
+				owed = max(owed+accepted[HubLinks]+accepted[NovelTraces]-maxRate, 0)
+				require.LessOrEqual(t, owed, maxOwed, name)
+			}
+			cluster.services["checkout"] = &test.usual
+			cluster.runFor(7 * time.Minute)
+			require.Empty(t, cluster.limits, name)
+		}
+	}
 }
 
-// The service alone stays below the store's pace, so its backlog fits in the store.
+// The usual traffic takes two thirds of the storing time that a service has while links lag.
+func TestBacklogOfAServiceNearTheStoringLimitIsNotDiscarded(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.areLinksBehind = true
+	usual := Usage{Spans: 8000, Bytes: 8000, HubLinks: 8000}
+	err := cluster.checkBacklog(t, testBacklog{usual: usual, outage: time.Hour}, string(StoringTime))
+	knownissues.ExpectFailure(t, err)
+}
+
+func TestFloodOfLinksIsNoBacklog(t *testing.T) {
+	for name, test := range map[string]struct {
+		flood Usage
+		// delaySeconds is the first delay of the spans, and delayChange its change in each second.
+		delaySeconds, delayChange float64
+	}{
+		"timely":                  {flood: Usage{Spans: 400_000, HubLinks: 400_000}},
+		"slow clock":              {Usage{Spans: 400_000, HubLinks: 400_000}, 3600, 0},
+		"growing queue":           {Usage{Spans: 400_000, HubLinks: 400_000}, 0, 0.9},
+		"more links in a backlog": {Usage{Spans: 80_000, HubLinks: 2_000_000}, 3600, -9},
+	} {
+		cluster := newTestCluster()
+		cluster.runFor(time.Hour)
+		for second := 0.0; cluster.limits["checkout"] == nil; second++ {
+			require.Less(t, second, 10.0, name)
+			test.flood[DelaySeconds] = test.flood[Spans] * (test.delaySeconds + second*test.delayChange)
+			cluster.services["checkout"] = &test.flood
+			cluster.runFor(time.Second)
+		}
+		require.Equal(t, HubOfLinks, cluster.limits["checkout"].Cause, name)
+	}
+}
+
+func TestTimelyFloodOfLinksReplacesTheLimitOfABacklog(t *testing.T) {
+	for _, flood := range []Usage{{Spans: 400_000, HubLinks: 400_000}, {Spans: 8000, HubLinks: 400_000}} {
+		cluster := newTestCluster()
+		cluster.runFor(time.Hour)
+		for delaySeconds := 3600.0; cluster.limits["checkout"] == nil; delaySeconds -= 49 {
+			require.Positive(t, delaySeconds)
+			cluster.services["checkout"] = &Usage{Spans: 400_000, HubLinks: 400_000, DelaySeconds: 400_000 * delaySeconds}
+			cluster.runFor(time.Second)
+		}
+		require.True(t, cluster.limits["checkout"].IsForBacklog())
+		cluster.services["checkout"] = &flood
+		cluster.runFor(10 * time.Second)
+		require.Equal(t, HubOfLinks, cluster.limits["checkout"].Cause)
+	}
+}
+
+// The service alone stays below the store's pace.
 func TestBacklogThatExceedsTheStoresPaceIsNotDiscarded(t *testing.T) {
 	usual := Usage{Spans: 100, Bytes: 10_000, NovelBytes: 0.9 * testPace, NewStoredBytes: 0.9 * testPace}
-	err := checkBacklog(t, testBacklog{usual: usual, outage: 24 * time.Hour}, string(StoreSpace))
+	err := newTestCluster().checkBacklog(t, testBacklog{usual: usual, outage: 24 * time.Hour}, string(StoreSpace))
 	knownissues.ExpectFailure(t, err)
 }

@@ -84,24 +84,30 @@ func (h *serviceHistory) updateLevels(buckets *bucketSet, window, elapsed time.D
 	}
 }
 
-// findOverflow returns the first bucket that is full and still filling, or nil.
-func (h *serviceHistory) findOverflow(buckets *bucketSet) *leakyBucket {
+// findOverflow returns the first bucket that is full and still filling, or nil. With skipsDeferrable, it omits those
+// for which canDeferOverflow is true.
+func (h *serviceHistory) findOverflow(buckets *bucketSet, skipsDeferrable bool) *leakyBucket {
 	for index, bucket := range buckets {
 		level, inflow := h.Levels[index], h.latest[bucket.measure]
 		if index == newFlowsBucket && h.latest[NovelBytes] > bucket.rate {
 			level, inflow = level+h.PendingBytes, h.latest[NovelBytes]
 		}
-		if bucket.size > 0 && level > bucket.size && inflow > bucket.rate {
+		if bucket.size > 0 && level > bucket.size && inflow > bucket.rate &&
+			(!skipsDeferrable || !h.canDeferOverflow(&bucket)) {
 			return &buckets[index]
 		}
 	}
 	return nil
 }
 
-// exceedsStoreFill reports whether the level of a bucket of StoreSpace is above the part fill of a finite size.
 func (h *serviceHistory) exceedsStoreFill(buckets *bucketSet, fill float64) bool {
+	return h.exceedsFill(buckets, StoreSpace, fill)
+}
+
+// exceedsFill reports whether the level of a bucket of resource is above the part fill of a finite size.
+func (h *serviceHistory) exceedsFill(buckets *bucketSet, resource Resource, fill float64) bool {
 	for index, bucket := range buckets {
-		if bucket.resource == StoreSpace && !math.IsInf(bucket.size, 1) && h.Levels[index] > fill*bucket.size {
+		if bucket.resource == resource && !math.IsInf(bucket.size, 1) && h.Levels[index] > fill*bucket.size {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -184,7 +185,8 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 			Threshold: cause.getSignal(&history.recent) / 2,
 		}
 	}
-	if bucket := history.findOverflow(buckets); bucket != nil {
+	isBacklog := input.CanDeferBacklogs && name != GetNamePattern(name) && history.backlogs[Spans].explainsExcess()
+	if bucket := history.findOverflow(buckets, isBacklog); bucket != nil {
 		return startLimit(bucket.resource, bucket.causes...)
 	}
 	for _, offense := range offenseTable {
@@ -201,6 +203,10 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 			}
 			return startLimit(offense.resource, offense.cause)
 		}
+	}
+	// A deferrable overflow comes last, because its limit ends even if the logs or the memory are full.
+	if bucket := history.findOverflow(buckets, false); bucket != nil {
+		return cmp.Or(p.startBacklogLimit(input, history, StoringTime, Spans), startLimit(StoringTime, bucket.causes...))
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 		for name, rates := range c.services {
 			report.Services[name] = new(*rates)
 			report.Total.Add(rates, 1)
-			if limit := c.limits[name]; limit == nil {
+			if limit := c.limits[name]; limit == nil || limit.IsForBacklog() { // Nodes report no refused backlog.
 				accepted.Add(rates, 1)
 			} else {
 				accepted.Add(rates, limit.AdmittedShare)
