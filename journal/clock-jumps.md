@@ -24,4 +24,5 @@ They are refused if none answers in 2.3 s. The ping has a new optional field.
 
 **Limits.** A jump below 250 ms can go unnoticed until the next heartbeat. A jump still counts as a pause if only voters with a gap answer, or on a leader that
 receives heartbeats but no answer to its pings for 2 s. A jump beyond the lease closes the OTLP ports until the next heartbeat, which marks records.
-`TestJumpBelowTheMinimumGapChangesNoArrival` and `TestJumpOfAllLiveVotersChangesNoArrival` show the first two cases as expected failures.
+`TestJumpBelowTheMinimumGapChangesNoArrival`, `TestJumpOfAllLiveVotersChangesNoArrival` and `TestJumpOfALeaderWithoutPingAnswersChangesNoArrival` show
+the first three cases as expected failures.

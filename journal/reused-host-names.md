@@ -18,3 +18,5 @@ was rejected too: with NAT or several interfaces, the process does not listen th
 while a name is unresolved. If a whole cluster returns at new IP addresses and the previous ones drop packets, its silences last 18 minutes, as they do without host names.
 
 **Limits.** The first probe still resolves the name of a process that fails before its address is recorded, or before format version 5. A name with several IPv4 addresses is never resolved.
+`TestNameThatMovesInTheFirstSecondOfAProcessDoesNotEndASilence`, `TestNameThatMovesAtFormatVersion4DoesNotEndASilence` and
+`TestNameWithSeveralIPv4AddressesThatMovesDoesNotEndASilence` show these cases as expected failures.

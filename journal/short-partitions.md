@@ -16,4 +16,4 @@ from its last contact on. The frontier waits for that result. Counting missing h
 Records are also marked if two voters are unresponsive for 1.5 to 3 s at once.
 
 **Limits.** A partition under 3 s marks nothing (`TestPartitionOfASecondWithAnAbandonedRequestCountsAsRefusal`, an expected failure). From 48 nodes on, only the voters ping,
-so that an election stays fast. No node can detect a fault that affects only a client's route.
+so that an election stays fast (`TestShortPartitionOfANonVoterOfALargeClusterCountsAsRefusal`, an expected failure). No node can detect a fault that affects only a client's route.

@@ -1,12 +1,19 @@
 package metadata
 
 import (
+	"bytes"
+	"context"
+	"encoding/binary"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
@@ -162,9 +169,14 @@ func (c *testCluster) checkArrivalAfterJump(jump time.Duration, nodes ...*testNo
 	for _, node := range nodes {
 		node.advanceClocks(jump)
 	}
-	require.NoError(c, nodes[0].CorrectSuspension())
-	if lead := nodes[0].GetTime().Sub(model.Time(time.Now().UnixMilli())); lead > clockLeadTolerance {
-		return fmt.Errorf("an arrival is postdated by %s after a jump of %s", lead, jump)
+	return c.checkArrivalTime(nodes[0])
+}
+
+// checkArrivalTime fails if node postdates a request.
+func (c *testCluster) checkArrivalTime(node *testNode) error {
+	require.NoError(c, node.CorrectSuspension())
+	if lead := node.GetTime().Sub(model.Time(time.Now().UnixMilli())); lead > clockLeadTolerance {
+		return fmt.Errorf("an arrival is postdated by %s", lead)
 	}
 	return nil
 }
@@ -191,6 +203,52 @@ func TestJumpOfAllLiveVotersChangesNoArrival(t *testing.T) {
 		others[1].stop()
 		time.Sleep(time.Minute)
 		failure = c.checkArrivalAfterJump(8*time.Second, others[0], leader)
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
+// pingDroppingNetwork discards the writes that contain a call of pingMethod while isEnabled is true.
+type pingDroppingNetwork struct {
+	host.Network
+	isEnabled *atomic.Bool
+}
+
+type pingDroppingConn struct {
+	net.Conn
+	isEnabled *atomic.Bool
+}
+
+func (n pingDroppingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return pingDroppingConn{conn, n.isEnabled}, nil
+}
+
+func (c pingDroppingConn) Write(data []byte) (int, error) {
+	methodID := binary.LittleEndian.AppendUint32(nil, uint32(xxh3.HashString(pingMethod.Name)))
+	if c.isEnabled.Load() && bytes.Contains(data, methodID) {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestJumpOfALeaderWithoutPingAnswersChangesNoArrival(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, 3, func(c *testCluster) {
+		var dropsPings atomic.Bool
+		for _, node := range c.nodes {
+			node.editHost = func(system *host.Host) { system.Network = pingDroppingNetwork{system.Network, &dropsPings} }
+		}
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		leader, _ := c.findLeader()
+		dropsPings.Store(true)
+		leader.advanceClocks(time.Second)
+		time.Sleep(maxHeartbeatHold + 2*leaderCallTimeout)
+		failure = c.checkArrivalTime(leader)
 	})
 	knownissues.ExpectFailure(t, failure)
 }

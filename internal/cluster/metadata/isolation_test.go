@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,30 @@ func TestPartitionOfASecondWithAnAbandonedRequestCountsAsRefusal(t *testing.T) {
 		time.Sleep(time.Minute)
 		if !leader.GetState().Refusals.coversRange(partition) {
 			failure = errors.New("State.Refusals lacks the partition in which a client abandoned a request")
+		}
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
+// The leader stops first, so that its successor waits for every member instead of marking one down.
+func TestShortPartitionOfANonVoterOfALargeClusterCountsAsRefusal(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, largeClusterSize, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(20 * time.Second)
+		leader, others := c.findLeader()
+		index := slices.IndexFunc(others, func(node *testNode) bool {
+			return !slices.Contains(leader.GetState().MetadataGroup.listNodes(), node.getID())
+		})
+		nonVoter := others[index]
+		leader.stop()
+		time.Sleep(200 * time.Millisecond)
+		partition := c.isolateNodes(4*time.Second, []*testNode{nonVoter}, slices.Delete(others, index, index+1))
+		time.Sleep(10 * time.Second)
+		require.Greater(c, nonVoter.GetState().Time, partition.To)
+		if !nonVoter.GetState().MayBePartial(partition.To) {
+			failure = errors.New("MayBePartial is false at the end of a partition of a non-voter that exceeds downTimeout")
 		}
 	})
 	knownissues.ExpectFailure(t, failure)

@@ -2,9 +2,11 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,25 +14,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 // addressTable simulates DNS and IP routing.
 type addressTable struct {
-	// records maps a host name to a netip.Addr. routes maps an IP address with a port to a simulated address, or to ""
+	// records maps a host name to a []netip.Addr. routes maps an IP address with a port to a simulated address, or to ""
 	// if its packets are dropped.
 	records, routes sync.Map
 }
 
 func (a *addressTable) LookupNetIP(_ context.Context, _, name string) ([]netip.Addr, error) {
-	if ip, isFound := a.records.Load(name); isFound {
-		return []netip.Addr{ip.(netip.Addr)}, nil
+	if ips, isFound := a.records.Load(name); isFound {
+		return slices.Clone(ips.([]netip.Addr)), nil
 	}
 	return nil, &net.DNSError{Name: name, IsNotFound: true}
 }
 
-func (a *addressTable) assignAddress(node *testNode, ip string) {
-	a.records.Store(node.self.Machine, netip.MustParseAddr(ip))
-	a.routes.Store(ip+":1", node.self.Address)
+func (a *addressTable) assignAddress(node *testNode, ips ...string) {
+	var record []netip.Addr
+	for _, ip := range ips {
+		record = append(record, netip.MustParseAddr(ip))
+		a.routes.Store(ip+":1", node.self.Address)
+	}
+	a.records.Store(node.self.Machine, record)
 }
 
 type routedNetwork struct {
@@ -60,6 +68,19 @@ func (c *testCluster) installAddressTable() *addressTable {
 	return table
 }
 
+// checkSilenceAfterNameMove crashes c.nodes, and restarts the node at index with another IP address. Its previous
+// address drops packets, so the result is an error if no silence remains.
+func (c *testCluster) checkSilenceAfterNameMove(table *addressTable, index int) error {
+	c.crashNodes(c.nodes...)
+	table.routes.Store(fmt.Sprintf("192.0.2.%d:1", index), "")
+	table.assignAddress(c.nodes[index], "192.0.2.100")
+	c.startNodes(c.nodes...)
+	if !c.hasSilenceAfter(3 * time.Minute) {
+		return errors.New("the silence has ended, although the previous IP address drops packets")
+	}
+	return nil
+}
+
 func TestNameThatMovesWithoutAQuorumDoesNotEndASilence(t *testing.T) {
 	t.Parallel()
 	for index := range 3 {
@@ -67,11 +88,7 @@ func TestNameThatMovesWithoutAQuorumDoesNotEndASilence(t *testing.T) {
 			table := c.installAddressTable()
 			c.startNodes(c.nodes...)
 			time.Sleep(10 * time.Second)
-			c.crashNodes(c.nodes...)
-			table.routes.Store(fmt.Sprintf("192.0.2.%d:1", index), "")
-			table.assignAddress(c.nodes[index], "192.0.2.100")
-			c.startNodes(c.nodes...)
-			require.True(c, c.hasSilenceAfter(3*time.Minute), index)
+			require.NoError(c, c.checkSilenceAfterNameMove(table, index), index)
 		})
 	}
 }
@@ -95,4 +112,54 @@ func TestRestartAtTheSameAddressEndsASilenceAfterAStaleDNSRecord(t *testing.T) {
 			require.False(c, c.hasSilenceAfter(3*time.Minute))
 		})
 	}
+}
+
+func TestNameThatMovesInTheFirstSecondOfAProcessDoesNotEndASilence(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, 4, func(c *testCluster) {
+		table := c.installAddressTable()
+		c.startNodes(c.nodes[:3]...)
+		time.Sleep(10 * time.Second)
+		// The lookups of the voters fail until the crash, so it precedes the first resolution at any phase of their timers.
+		table.records.Delete(c.nodes[3].self.Machine)
+		c.startNodes(c.nodes[3])
+		time.Sleep(500 * time.Millisecond)
+		failure = c.checkSilenceAfterNameMove(table, 3)
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
+func TestNameWithSeveralIPv4AddressesThatMovesDoesNotEndASilence(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, 3, func(c *testCluster) {
+		table := c.installAddressTable()
+		table.assignAddress(c.nodes[2], "192.0.2.2", "192.0.2.50")
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		table.routes.Store("192.0.2.50:1", "")
+		failure = c.checkSilenceAfterNameMove(table, 2)
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
+func TestNameThatMovesAtFormatVersion4DoesNotEndASilence(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runClusterTest(t, 4, func(c *testCluster) {
+		table, stopped := c.installAddressTable(), c.nodes[3]
+		c.startNodes(c.nodes...)
+		stopped.stop()
+		c.crashNodes(stopped)
+		c.nodes = c.nodes[:3]
+		time.Sleep(2 * replacementDelay)
+		c.setFormatVersion4()
+		time.Sleep(3 * time.Minute)
+		require.Equal(c, model.FormatVersion4, c.nodes[0].GetState().FormatVersion)
+		c.nodes = append(c.nodes, stopped) // Its return raises the version, before which no silence is reported.
+		failure = c.checkSilenceAfterNameMove(table, 2)
+		require.Equal(c, model.FormatVersion5, c.nodes[0].GetState().FormatVersion)
+	})
+	knownissues.ExpectFailure(t, failure)
 }
