@@ -14,4 +14,4 @@ A rerun of earlier testers' scripts found both regressions. `agent_stalls_on_sil
   The two tests of the hop's own timeout and retries were removed with it.
 - Cost: 31 to 45 nested arrays, which the queue can hold, become a string too, as do the other arrays and maps of that span.
 - Open: no processor can read the attributes of links, so deep nesting there loses the request again, as in the second release
-  (`agent_discards_deep_link_attribute`). That [was fixed later](agent-unmeasured-nesting.md).
+  (`agent_discards_deep_link_attribute`). A [later attempt](agent-unmeasured-nesting.md) was undone too.

@@ -8,14 +8,11 @@
 
 **Cause.** Processors cannot read a link's attributes, and their JSON of a map has only the last value of a key. The queue discards what it cannot decode.
 
-**Fix.** After the processors, each request passes through a loopback socket, which decodes it before the client gets its answer. The earlier port's
-faults do not return: the abstract socket is named after the agent's gRPC address, and the exporter neither waits for it nor retries. Ten shutdowns
-under load each took under 0.1 s, and a full queue refused at once.
+**Failed attempt.** e2a62ff passed each request through an abstract socket, which decoded it before the client got its answer. That stopped the loss.
+But the agent then refused requests for a second after every start, needed Linux, and took 10% more CPU time. Three scripts of earlier bugs failed on that
+refusal, and the commit had made tests wait or retry for it. The socket and those changes of the tests were undone.
 
-**Tests.** `TestCollectorAgentAcknowledgesOnlyUnmeasuredNestingThatItDelivers` failed without the fix. `agent_discards_deep_link_attribute` passes.
-
-**Cost.** The configuration needs Linux. If the exporter connects before the socket is open, requests get a retryable error for about a second.
-200 requests of 512 spans took 4.5 s of the agent's CPU time instead of 4.1 s, in one run.
+**Open.** `agent_discards_deep_link_attribute` is expected to fail.
 
 ## Overwritten attributes
 

@@ -145,5 +145,5 @@ An independent tester read the changed tests. Those not listed are as strict or 
 |---|---|
 | `TestOperationsOfALargeClusterWaitForALeaderWithoutCalls` | Stricter for operations, which may make no call. It no longer counts other calls that a waiting operation might cause. |
 | `TestClusterTimeDoesNotDriftBehindAProxyThatDelaysResponses` | Its delay became constant. The uneven one is back in the expected failure `TestClusterTimeIsExactBehindAProxyWithAnUnevenDelay`. |
-| `TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing` | It was deleted without a replacement, together with the agent's loopback port. |
+| `TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing` | It was deleted together with the agent's loopback port, and is restored with a slow exporter instead. |
 | `link_chains_delay_sealing` | As strict. Only its disk budget doubled. |

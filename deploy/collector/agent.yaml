@@ -15,14 +15,6 @@ receivers:
         max_recv_msg_size_mib: 32
       http:
         endpoint: ${env:OTLP_HTTP_ADDRESS:-127.0.0.1:4318}
-  # An abstract socket of Linux. Its name is unique to this agent, and it leaves no file after a crash.
-  otlp/loopback:
-    protocols:
-      grpc:
-        transport: unix
-        endpoint: "@/${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}"
-        # The cluster's limit.
-        max_recv_msg_size_mib: 64
 
 # The cluster stores spans unchanged, so card numbers are masked here, before the queue. The six patterns are identical,
 # and have three parts:
@@ -33,8 +25,8 @@ receivers:
 #     A group of 12 is the end of a UUID.
 #  3. What may follow: anything but a digit or part of a hexadecimal ID. "D" is the separator of track data.
 processors:
-  # Rewrites the arrays and maps that the queue or the masking cannot handle. The queue cannot hold a request that is
-  # nested over 100 protobuf messages deep. An event's attribute with 30 nested maps has 97.
+  # Rewrites the arrays and maps that the queue or the masking cannot handle. The queue acknowledges a request that is
+  # nested over 100 protobuf messages deep, and then discards it. An event's attribute with 30 nested maps has 97.
   transform/collections:
     error_mode: propagate
     trace_statements:
@@ -131,16 +123,6 @@ exporters:
       storage: file_storage
       sizer: bytes
       queue_size: 1073741824
-  # The queue acknowledges a request that it cannot decode, and then discards it. No processor can measure the nesting in a
-  # link or under a duplicate key, so the loopback socket decodes each request first, and its error goes to the client.
-  otlp_grpc/loopback:
-    endpoint: unix-abstract:///${env:OTLP_GRPC_ADDRESS:-127.0.0.1:4317}
-    compression: none
-    tls: {insecure: true}
-    # The client sets the timeout and retries. Waiting for a closed socket here would delay the shutdown.
-    timeout: 0s
-    retry_on_failure: {enabled: false}
-    sending_queue: {enabled: false}
 
 service:
   extensions: [file_storage]
@@ -149,7 +131,4 @@ service:
       # A batch processor would acknowledge spans that are only in memory.
       receivers: [otlp]
       processors: [transform/collections, transform/cards, redaction/cards, redaction/second_pass]
-      exporters: [otlp_grpc/loopback]
-    traces/queue:
-      receivers: [otlp/loopback]
       exporters: [otlp_grpc]

@@ -5,7 +5,6 @@ package interop
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -27,9 +26,7 @@ import (
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/host"
@@ -305,55 +302,25 @@ func TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing(t *testing.T) {
 	collectorpb.RegisterTraceServiceServer(server, slowTraceServer{})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+listener.Addr().String())
+	f := startAgentFixture(t, "--set=exporters.otlp_grpc/slow.endpoint="+listener.Addr().String(),
+		"--set=exporters.otlp_grpc/slow.tls.insecure=true", "--set=exporters.otlp_grpc/slow.timeout=0s",
+		"--set=exporters.otlp_grpc/slow.sending_queue.enabled=false", "--set=exporters.otlp_grpc/slow.compression=none",
+		"--set=service.pipelines.traces.exporters=[otlp_grpc/slow]")
 	require.Equal(t, http.StatusOK, f.postJSON(harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1)})))
-}
-
-// A shutdown can close the loopback socket first, and then waits for the requests of the OTLP ports.
-func TestCollectorAgentRefusesARequestWhileItsLoopbackSocketIsClosed(t *testing.T) {
-	t.Parallel()
-	closedAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t, 1))
-	f := startAgentFixture(t, "--set=exporters.otlp_grpc/loopback.endpoint="+closedAddress)
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
-	defer cancel()
-	err := f.exportSpan(ctx, 1, new(tracepb.Span))
-	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
-	require.ErrorContains(t, err, closedAddress)
-}
-
-// exportSpan sends span with OTLP/gRPC, as the root of a trace whose ID consists of idByte.
-func (f *agentFixture) exportSpan(ctx context.Context, idByte byte, span *tracepb.Span) error {
-	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
-		grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(f.t, err)
-	defer connection.Close()
-	span.TraceId, span.SpanId = bytes.Repeat([]byte{idByte}, 16), bytes.Repeat([]byte{idByte}, 8)
-	scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{span}}}
-	request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
-	_, err = collectorpb.NewTraceServiceClient(connection).Export(ctx, request, grpc.WaitForReady(true))
-	return err
 }
 
 // postJSON returns the status code of an OTLP/HTTP request. The Collector decodes JSON of any depth.
 func (f *agentFixture) postJSON(traces ptrace.Traces) (statusCode int) {
 	body, err := new(ptrace.JSONMarshaler).MarshalTraces(traces)
 	require.NoError(f.t, err)
-	return f.postBody(body)
-}
-
-// postBody is postJSON for an encoded request. Like an SDK, it retries the status 503.
-func (f *agentFixture) postBody(body []byte) (statusCode int) {
 	harness.WaitUntil(f.t, func(context.Context) error {
 		url := fmt.Sprintf("http://127.0.0.1:%d/v1/traces", f.port+1)
 		response, err := http.Post(url, "application/json", bytes.NewReader(body))
 		if err != nil {
 			return err
 		}
-		defer response.Body.Close()
-		if statusCode = response.StatusCode; statusCode == http.StatusServiceUnavailable {
-			return errors.New(response.Status)
-		}
-		return nil
+		statusCode = response.StatusCode
+		return response.Body.Close()
 	})
 	return statusCode
 }
@@ -461,46 +428,24 @@ func TestCollectorAgentAcknowledgesOnlyGRPCNestingThatItDelivers(t *testing.T) {
 	t.Parallel()
 	f := startAgentFixture(t)
 	f.sendTraces("checkout", 0, 1)
+	connection, err := grpc.NewClient(fmt.Sprint("127.0.0.1:", f.port),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
 	// The Collector encodes an absent value as an empty message, which adds a level.
 	acknowledgedCount, attributes := 1, []*commonpb.KeyValue{{Key: "absent"}}
 	for number := range 40 {
 		value := &commonpb.AnyValue_KvlistValue{KvlistValue: &commonpb.KeyValueList{Values: attributes}}
 		attributes = []*commonpb.KeyValue{{Key: "child", Value: &commonpb.AnyValue{Value: value}}}
-		if f.exportSpan(t.Context(), byte(1+number), &tracepb.Span{Attributes: attributes}) == nil {
+		id := bytes.Repeat([]byte{byte(1 + number)}, 16)
+		scopes := []*tracepb.ScopeSpans{{Spans: []*tracepb.Span{{TraceId: id, SpanId: id[:8], Attributes: attributes}}}}
+		request := &collectorpb.ExportTraceServiceRequest{ResourceSpans: []*tracepb.ResourceSpans{{ScopeSpans: scopes}}}
+		if _, err := collectorpb.NewTraceServiceClient(connection).Export(t.Context(), request); err == nil {
 			acknowledgedCount++
 		}
 	}
 	require.Greater(t, acknowledgedCount, 30)
 	f.waitForDecidedTraces(acknowledgedCount)
-}
-
-// No processor can measure the nesting in a link, or in the first value of a duplicate key.
-func TestCollectorAgentAcknowledgesOnlyUnmeasuredNestingThatItDelivers(t *testing.T) {
-	t.Parallel()
-	for name, template := range map[string]string{
-		"link": `"links":[{"traceId":"` + strings.Repeat("ab", 16) + `","spanId":"abababababababab",` +
-			`"attributes":[{"key":"body","value":%s}]}]`,
-		"duplicate key": `"attributes":[{"key":"body","value":{"kvlistValue":{"values":[` +
-			`{"key":"a","value":%s},{"key":"a","value":{"intValue":"1"}}]}}}]`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startAgentFixture(t)
-			acknowledgedCount := 0
-			// An array adds two protobuf messages and a map three, so this covers every depth around the limit of 100.
-			for number := range 40 {
-				value := []string{`{}`, `{"kvlistValue":{"values":[{"key":"absent"}]}}`}[number%2]
-				value = strings.Repeat(`{"arrayValue":{"values":[`, 35+number/2) + value + strings.Repeat(`]}}`, 35+number/2)
-				body := fmt.Appendf(nil, `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"%032x","spanId":"%016x",%s}]}]}]}`,
-					1+number, 1, fmt.Sprintf(template, value))
-				if f.postBody(body) == http.StatusOK {
-					acknowledgedCount++
-				}
-			}
-			require.Greater(t, acknowledgedCount, 10)
-			f.waitForDecidedTraces(acknowledgedCount)
-		})
-	}
 }
 
 func TestCollectorAgentMasksCardNumbersInKeysAndArrays(t *testing.T) {

@@ -1,14 +1,10 @@
 """Runs a Collector with deploy/collector/agent.yaml, and a DNS server that resolves the cluster's name to its nodes."""
 from __future__ import annotations
-import json, os, socket, struct, threading
+import os, socket, struct, threading
 from typing import Any, Sequence
-from connectors_cluster import BASE_PORT, CLUSTER_NAME, build_request, build_span, call_http, new_trace_id, wait_until
+from connectors_cluster import BASE_PORT, CLUSTER_NAME, call_http, wait_until
 
 DNS_PORT = BASE_PORT + 4
-# A ready agent refuses this request permanently. An empty one would not reach the loopback socket.
-NESTED_VALUE = json.loads('{"arrayValue":{"values":[' * 60 + "]}}" * 60)
-UNDECODABLE_REQUEST = build_request("probe", [
-    build_span(new_trace_id(), "probe", links=[{"attributes": [{"key": "body", "value": NESTED_VALUE}]}])])
 
 
 def start_dns_server(addresses: Sequence[str]) -> None:
@@ -44,7 +40,7 @@ class Agent:
             "FLOWDEDUP_CREDENTIALS": f"{self.cluster.credentials}/{self.client}",
             "QUEUE_DIRECTORY": f"{self.cluster.directory}/{self.name}-queue",
             "OTLP_GRPC_ADDRESS": f"127.0.0.1:{self.http_port - 1}", "OTLP_HTTP_ADDRESS": f"127.0.0.1:{self.http_port}"})
-        if not wait_until(lambda: self.send_request(UNDECODABLE_REQUEST) not in (0, 503), 60):
+        if not wait_until(lambda: self.send_request({}) == 200, 60):
             raise RuntimeError("the agent is not ready after 60 s: " + self.cluster.read_log(self.name)[-2000:])
 
     def send_request(self, request: Any) -> Any:
