@@ -11,3 +11,9 @@
 **Test.** Both cases of `TestFragmentOfAnIncompleteShapeIsMarked` failed without the fix.
 
 **Cost.** The searches read more shapes, and a real flow that is part of an incomplete shape is hidden during a silence like any other subflow.
+
+## Regression: a trace of many roots hid every new flow
+
+An independent tester stored 1,000 roots of 200 services under one trace ID. Its truncated shape could omit any root, so every new flow was its fragment in each
+later silence. The search now disregards a truncated shape with several roots, which is no single request. `TestTruncatedTraceOfManyRootsHidesNoFlowDuringASilence`
+failed without that.

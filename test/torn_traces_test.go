@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -217,4 +218,21 @@ func TestFragmentOfAnIncompleteShapeIsMarked(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTruncatedTraceOfManyRootsHidesNoFlowDuringASilence(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		var roots []harness.Span
+		for number := range 1000 {
+			roots = append(roots, harness.Span{
+				Trace: harness.NewTraceID(1), ID: uint64(1 + number), Name: fmt.Sprintf("request %030d", number),
+				Service: fmt.Sprintf("%c%c-api", 'a'+number%200/26, 'a'+number%200%26),
+			})
+		}
+		c.WaitUntilSealed(c.SendSpans(roots...))
+		cutOffNode(c, 2)
+		time.Sleep(time.Minute)
+		flows := readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(2), Name: "unrelated"}))
+		require.True(t, flows["unrelated"].IsNew)
+	})
 }

@@ -140,6 +140,10 @@ func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 	}
 	whole := flow.ListParts()
 	if flow.IsTruncated() {
+		// Several roots are several requests with one trace ID, and any flow could be among the omitted ones.
+		if len(whole.Roots) > 1 {
+			return
+		}
 		omitted := flow.hashOmittedServices()
 		for index, parts := range s.candidates {
 			if parts.Fingerprint != fingerprint && parts.mayRemainOfTruncated(whole, omitted) {
