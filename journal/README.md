@@ -268,6 +268,7 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [large-flow-shifts.md](large-flow-shifts.md) | `changes` missed the slowdown of a large flow |
 | [large-flow-causes.md](large-flow-causes.md) | `changes` named wrong causes for large flows |
 | [expiring-group-export.md](expiring-group-export.md) | Members of an expiring group missed the export |
+| [export-duplicates-after-expiry.md](export-duplicates-after-expiry.md) | The export sends a trace again after its first group has expired (open) |
 | [summary-schema.md](summary-schema.md) | Flow summaries did not match their schema |
 | [marks-after-renames.md](marks-after-renames.md) | Name rules and a healthy Collector caused wrong marks |
 

@@ -126,3 +126,37 @@ func newThrottlingReply(t *testing.T, retryDelay time.Duration) reply {
 	require.NoError(t, err)
 	return reply{grpcError: throttling.Err()}
 }
+
+// checkSingleDelivery exports a trace for a group of bucket 0. expireAndJoin must expire that bucket and add member,
+// which is the same trace in bucket 2. The result is an error if the trace is sent again.
+func checkSingleDelivery(t *testing.T, expireAndJoin func(f *fixture, member registry.Member)) (failure error) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
+		key := f.putTraceData("shared")
+		f.addMember(registry.Member{Trace: key}, false)
+		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{})
+		expireAndJoin(f, registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key})
+		time.Sleep(10 * time.Minute)
+		if deliveryCount := f.getDeliveries()["shared"]; deliveryCount != 1 {
+			failure = fmt.Errorf("the trace was delivered %d times without a fault", deliveryCount)
+		}
+	})
+	return failure
+}
+
+func TestTraceThatJoinsAGroupAfterItsFirstHasExpiredIsSentOnce(t *testing.T) {
+	knownissues.ExpectFailure(t, checkSingleDelivery(t, func(f *fixture, member registry.Member) {
+		f.expireBuckets(1)
+		f.addMember(member, false)
+	}))
+}
+
+func TestTraceThatSettlesAfterItsFirstGroupHasExpiredIsSentOnce(t *testing.T) {
+	knownissues.ExpectFailure(t, checkSingleDelivery(t, func(f *fixture, member registry.Member) {
+		f.isCursorHeld.Store(true)
+		f.addMember(member, false)
+		time.Sleep(10 * time.Second)
+		f.expireBuckets(1)
+		f.isCursorHeld.Store(false)
+	}))
+}
