@@ -17,3 +17,8 @@
 An independent tester stored 1,000 roots of 200 services under one trace ID. Its truncated shape could omit any root, so every new flow was its fragment in each
 later silence. The search now disregards a truncated shape with several roots, which is no single request. `TestTruncatedTraceOfManyRootsHidesNoFlowDuringASilence`
 failed without that.
+
+## Regression: a torn copy hid its own flow
+
+The same tester found that under `max_sibling_count`, a whole flow counted as a fragment of its torn copy, which merges fewer siblings. Such an incomplete shape now
+needs an operation that the flow lacks. `TestFlowWithMergedSiblingsIsNoFragmentOfItsOwnTornCopy` failed without that.

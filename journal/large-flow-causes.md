@@ -13,3 +13,9 @@ with a span or call that seems new. Before format version 5, every request with 
 
 **Tests.** `changes_cause_of_large_flow`, `TestCausesIncludeTheSpansThatShapesOmit` and `TestCausesCompareTheWholeStructureOfLargeFlows` failed before the fix.
 `TestFlowThatExceedsOneShapeKeepsItsShiftAndGivesNoWrongCause` covers the parts.
+
+## Regression: the reads had no bound
+
+An independent tester stored 40 flows of 150,000 spans. `changes` then took 5 s instead of 0.1 s, and three requests delayed the node's other reads by up to 8 s.
+A request now sums those flows' spans first, in one more scan. Above a million it reads none, and the flows that they could affect get no cause.
+`TestCausesReadABoundedNumberOfBaselineSpans` failed without that. A new flow of over 200,000 spans gets no cause either, where it had a possibly wrong one.

@@ -124,3 +124,14 @@ func TestFlowThatExceedsOneShapeKeepsItsShiftAndGivesNoWrongCause(t *testing.T) 
 		require.Empty(t, reversed.Causes)
 	})
 }
+
+func TestCausesReadABoundedNumberOfBaselineSpans(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		for number := range 6 {
+			storeTraces(t, c, buildLoop(1+number, "job", 180_000+number, time.Millisecond))
+		}
+		bucket := storeSpans(t, c, append(buildChain(10, harness.Span{Name: "job"}, harness.Span{Name: "added"}),
+			harness.Span{Trace: harness.NewTraceID(11), Service: "audit", Name: "append"})...)
+		require.Equal(t, []string{"span audit append"}, listCauses(t, c, bucket))
+	})
+}

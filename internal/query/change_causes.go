@@ -18,6 +18,9 @@ import (
 // truncated shape and to the others.
 const maxNoveltySize = 16 << 20
 
+// maxBaselineSpanCount limits the spans that a request reads from the representatives of its baseline.
+const maxBaselineSpanCount = 1_000_000
+
 // findCauses groups the first block of added, after its readPage, by what no flow of baseline has.
 func (r *reader) findCauses(
 	ctx context.Context, added *changeList, current, baseline model.TimeRange,
@@ -36,11 +39,8 @@ func (r *reader) findCauses(
 		return nil, err
 	}
 	omissions := analysis.NewOmissionFilter(r.state.AllowsFormat(model.FormatVersion5))
-	if err := r.markOmittedFeatures(ctx, &analysis, omissions, baseline); err != nil {
-		return nil, err
-	}
 	keys := listNewestKeys(analysed)
-	if err := r.compareAmbiguousFlows(ctx, &analysis, omissions, keys, baseline); err != nil {
+	if err := r.compareRepresentatives(ctx, &analysis, omissions, keys, baseline); err != nil {
 		return nil, err
 	}
 	traceCounts, err := r.countTraces(ctx, analysed, current)
@@ -60,6 +60,47 @@ func (r *reader) findCauses(
 		causes = append(causes, cause)
 	}
 	return causes, nil
+}
+
+// compareRepresentatives completes analysis with what the stored shapes lack. keys is parallel to its flows.
+func (r *reader) compareRepresentatives(
+	ctx context.Context, analysis *shape.NoveltyAnalysis, omissions shape.OmissionFilter, keys []registry.RecordKey,
+	baseline model.TimeRange,
+) error {
+	spanCount, err := r.countOmittingSpans(ctx, omissions, baseline)
+	if err != nil {
+		return err
+	}
+	if spanCount > maxBaselineSpanCount {
+		defer analysis.OmitCauses(omissions)
+		omissions = nil
+	}
+	if err := r.markOmittedFeatures(ctx, analysis, omissions, baseline); err != nil {
+		return err
+	}
+	return r.compareAmbiguousFlows(ctx, analysis, omissions, keys, baseline)
+}
+
+// countOmittingSpans sums the spans of the flows of baseline that omissions matches.
+func (r *reader) countOmittingSpans(
+	ctx context.Context, omissions shape.OmissionFilter, baseline model.TimeRange,
+) (total int, err error) {
+	if len(omissions) == 0 {
+		return 0, nil
+	}
+	listCounts := func(_ context.Context, flows decodedFlows) (counts []int, _ error) {
+		for flow, stored := range flows {
+			if flow.IsKnownBefore(baseline.To) && omissions.MatchesShape(stored) {
+				counts = append(counts, stored.SpanCount)
+			}
+		}
+		return counts, nil
+	}
+	err = scanShapes(ctx, r, baseline, listCounts, func(count int) error {
+		total += count
+		return nil
+	})
+	return total, err
 }
 
 // addNewFlows adds those of flows that fit in maxNoveltySize and in one shape to analysis, and returns them. It retains

@@ -68,3 +68,15 @@ func TestOrphanWithATruncatedNameMayMatchAnyRule(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, decoded.HasOrphan(func(string, string) bool { return false }))
 }
+
+func TestFlowWithMergedSiblingsIsNoFragmentOfItsOwnTornCopy(t *testing.T) {
+	spans := []otlp.SpanDescription{newSpan(1, 0, "shop", "checkout")}
+	for call := uint64(10); call <= 30; call += 10 {
+		spans = append(spans, newSpan(call+1, call, "database", "query"), newSpan(call, 1, "shop", "call"))
+	}
+	whole := Build(spans, 2).ListParts()
+	whole.MergesSiblings = true
+	search := NewFragmentSearch([]Parts{whole})
+	search.AddFlow(model.Fingerprint{1}, Build(spans[:len(spans)-1], 2))
+	require.Empty(t, search.Found)
+}

@@ -57,3 +57,14 @@ func (a *NoveltyAnalysis) NewOmissionFilter(hasOmissionFeatures bool) OmissionFi
 	}
 	return filter
 }
+
+// OmitCauses gives no cause to the new flows for which a known flow that matches filter can matter.
+func (a *NoveltyAnalysis) OmitCauses(filter OmissionFilter) {
+	for index, flow := range a.flows {
+		a.visitRelevantOmissions(flow, func(feature uint64) {
+			if filter[feature] {
+				a.compared[index] = nil
+			}
+		})
+	}
+}
