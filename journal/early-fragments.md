@@ -25,6 +25,10 @@ its fingerprint, and its own shard's filter asks for parts that were added twice
 A reader of an unsealed bucket sees that mark disappear, which an independent history checker reported.
 Two new flows with truncated shapes and the same root mark each other. A shard's filter has 512 KiB instead of 256.
 
+**A later report.** An independent test saw torn traces announced after a node was killed during a hung disk read. Such a process keeps its
+sockets, so it is silent. In three reruns of that fault, 22 torn traces were `new`, and none had a stored trace of its flow that contained it by its
+bucket's end. That is the open case below.
+
 **Still open.** If no whole trace has arrived by the bucket's end, the cluster has received exactly what a real new flow would send. Only
 marking every new flow would catch that (`TestFragmentOfAFlowThatHasNeverArrivedIsMarked`). A flow that is stored only under earlier
 identity settings does not count either (`TestFragmentOfAFlowThatIsStoredOnlyUnderARemovedRuleIsMarked`),

@@ -16,5 +16,7 @@ processor waits are unchanged. In one rerun, the node was evicted when sealing w
 
 **Cost.** Each eviction marks about 15 s of records. A healthy disk that stays ten times slower than the median for 20 s during such a backlog is evicted too.
 
-**Not covered.** Latency is measured on stream files. The tester also delayed only the reads of the Raft store's files, by 900 ms, and sealing was 125 s
-late. That evicts no node, and was not rerun. Probes of a slow link also tighten only while `CompleteCursor` lags. No failure was shown for that.
+**Still open.** Latency is measured on stream files. With 900 ms for only the reads of the Raft store's files, no node is evicted, and sealing was
+124 s late after the fix (`TestNodeWithSlowStoreReadsDelaysNoSealing`, which models the heartbeats). No fix was attempted, for lack of time. One would measure
+those reads too, and probe them during an eviction. The lag of `Cursor` alone cannot select a node, because a large trace causes it too.
+Probes of a slow link also tighten only while `CompleteCursor` lags. No failure was shown for that.

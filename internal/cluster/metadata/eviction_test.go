@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 // editHeartbeats adds edit to the changes of the heartbeats of nodes.
@@ -102,6 +104,26 @@ func TestSlowReadsEvictOnceSealingIsBehind(t *testing.T) {
 	require.Equal(t, FaultSlowDisk, loop.controller.describeCluster(loop.state, loop.now).Nodes[1].Fault)
 	require.True(t, loop.state.Members["node1"].IsDown)
 	require.Zero(t, loop.state.countLoads()["node1"].leaderCount)
+}
+
+// NodeStatus.ReadLatency omits the Raft store, so its slow reads show only in the Cursor of the node's shards.
+func TestNodeWithSlowStoreReadsDelaysNoSealing(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, newTestState(t, 3))
+	loop.runSteps(60)
+	faultStart := loop.state.Cursor
+	loop.editHeartbeats(func(request *heartbeatRequest) {
+		for index, progress := range request.Status.Shards {
+			request.Status.Shards[index].Cursor = faultStart.Add(progress.Cursor.Sub(faultStart) / 4)
+		}
+	}, "node1")
+	loop.runSteps(240)
+	var failure error
+	if lag := loop.state.getLag(loop.state.Cursor); lag > maxWindowPlusLag {
+		failure = fmt.Errorf("the lag of Cursor is %s, and node1 leads %d groups", lag,
+			loop.state.countLoads()["node1"].leaderCount)
+	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 func TestSealingBacklogOfABusyClusterEvictsNobody(t *testing.T) {
