@@ -25,7 +25,7 @@ def reproduce_bug() -> bool:
                 record_count = len(node.list_records())
                 log_message(record_count, "of 100 records remain")
                 # A shard may have had all of its replicas on the destroyed nodes.
-                return record_count < 100 and not node.list_buckets()[0]["may_have_lost_spans"]
+                return record_count == 0 or record_count < 100 and not node.list_buckets()[0]["may_have_lost_spans"]
             time.sleep(3)
         log_message(nodes[3].describe_status())
         return True
