@@ -26,3 +26,8 @@ They are refused if none answers in 2.3 s. The ping has a new optional field.
 receives heartbeats but no answer to its pings for 2 s. A jump beyond the lease closes the OTLP ports until the next heartbeat, which marks records.
 `TestJumpBelowTheMinimumGapChangesNoArrival`, `TestJumpOfAllLiveVotersChangesNoArrival` and `TestJumpOfALeaderWithoutPingAnswersChangesNoArrival` show
 the first three cases as expected failures.
+
+## Regression: an abandoned request was saved
+
+An independent test of recorded histories paused a node for 0.4 s, and then cut it off. A request that its client had closed meanwhile was saved, because the check for that
+preceded the wait for the voters. It now follows the wait. `TestRequestThatIsAbandonedDuringAClockCheckIsNotSaved` failed without that.

@@ -40,6 +40,16 @@ The same comparison with b5087fd had no violation either. One run of 9eec188 wai
 | Sealed after the bucket's end | 12.6 s | 12.0 to 13.4 s |
 | Peak memory of three nodes | 1,341 to 1,345 MB | 1,365 to 1,389 MB |
 
+9d4ab34 had no violation either. Disk writes are 10% above those of 9eec188, and memory 2%.
+
+| | 9eec188 | 9d4ab34 |
+|---|---|---|
+| Spans per server CPU-second | 400,926, 375,531, 456,904 | 456,443, 416,687, 408,554 |
+| Disk writes per span | 191 to 194 bytes | 208 to 213 bytes |
+| p99 of acknowledgements | 66 to 71 ms | 63 to 66 ms |
+| Sealed after the bucket's end | 12.0 to 12.6 s | 12.7 to 13.5 s |
+| Peak memory of three nodes | 1,331 to 1,347 MB | 1,378 to 1,384 MB |
+
 ## Availability
 
 | Change | Cost |

@@ -88,6 +88,15 @@ A history on 29975e5 and 7d3a50f, with nine nodes, 790,000 spans and 77 faults, 
 | Clients | 231,000 spans and 36 faults against a model of the reads and the export. The JavaScript and Python SDKs, and 48 views. | Seven finds |
 | Operator's tools | Ten runbook histories with zones and TLS on a real disk. Eight finished, with 269,000 spans. | Six finds |
 
+## Checks of b77783a and 75d82c3
+
+| Test | Runs | Result |
+|---|---|---|
+| Core, b77783a | 18 histories with 4 million spans, under overlapping faults, disk errors and limits. 44 of 44 planted errors. | Four finds |
+| Clients, b77783a | 350,000 spans under 25 faults and a failing export backend, unusual encodings, the agent and two SDKs | Four finds |
+| Operator's tools, b77783a | Ten histories of upgrades, restores, host names and full disks. The checker could not judge the four with expiry. | Seven finds |
+| Histories, 75d82c3 | 20 histories with 4.6 million spans. 47 of 47 planted errors. Without faults, and in graceful restarts and upgrades, nothing was marked. | One find. The runs with a short retention were inconclusive. |
+
 ## The developers' runs
 
 - **Soak, 00573ce.** Five nodes took 12 million spans in 100 minutes, through 164 faults, without a violation. Every bucket was sealed within 22 s.

@@ -147,3 +147,18 @@ An independent tester read the changed tests. Those not listed are as strict or 
 | `TestClusterTimeDoesNotDriftBehindAProxyThatDelaysResponses` | Its delay became constant. The uneven one is back in the expected failure `TestClusterTimeIsExactBehindAProxyWithAnUnevenDelay`. |
 | `TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing` | It was deleted together with the agent's loopback port, and is restored with a slow exporter instead. |
 | `link_chains_delay_sealing` | As strict. Only its disk budget doubled. |
+
+## b77783a to 75d82c3
+
+Four independent testers read the changed tests. Those not listed are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| The browser test `late.js` | Stricter. Its mocked response now matches its request, and it also checks a shortened range. |
+| `TestProcessStopsAfterAJumpOfBothOfItsClocks` | Weaker. The node now corrects such a jump, so the test confirms the gap itself to reach the exit. |
+| `clock_jump_postdates_arrivals` | Stricter on arrival times. A span that the script sends too late is no longer an error. |
+| `export_loses_members_of_expiring_group` | Slightly weaker than its first version: it sends links in half of each bucket, and its control ignores `status`. It still fails without the fix. |
+| `export_false_expiry_degrades_status` | As strict, but it can pass without the fix. |
+| The fixture `logCluster` | Slightly weaker: it does not count the retryable refusals of a backlog. |
+| The agent's `postJSON` and readiness probe | Weaker, because they retried 503. Both changes are undone. |
+| `lost_metadata_after_restart_is_unrecoverable` | Its new check passed even without any record. It now requires one. |

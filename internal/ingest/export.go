@@ -251,14 +251,14 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 		if e.scanResult, err = e.scanPayload(batch); err != nil {
 			return err
 		}
-		// The client has sent an abandoned request elsewhere, so saving it too would only add late spans.
-		if e.caller.IsAbandoned() {
-			return errAbandoned
-		}
 		if tracker := e.receiver.config.CommitTracker; tracker != nil {
 			if err = tracker.CorrectSuspension(); err != nil {
 				break
 			}
+		}
+		// The client has sent an abandoned request elsewhere, so saving it too would only add late spans.
+		if e.caller.IsAbandoned() {
+			return errAbandoned
 		}
 		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch); err == nil {
 			return nil

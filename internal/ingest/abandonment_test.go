@@ -1,0 +1,33 @@
+package ingest
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/summary"
+)
+
+// abandoningTracker is a caller that abandons its request during CorrectSuspension.
+type abandoningTracker struct {
+	CommitTracker
+	waitingCaller
+	hasCorrected atomic.Bool
+}
+
+func (a *abandoningTracker) CorrectSuspension() error {
+	a.hasCorrected.Store(true)
+	return nil
+}
+
+func (a *abandoningTracker) IsAbandoned() bool { return a.hasCorrected.Load() }
+
+func TestRequestThatIsAbandonedDuringAClockCheckIsNotSaved(t *testing.T) {
+	tracker := new(abandoningTracker)
+	f := startFixture(t, otlptest.Protobuf, Config{CommitTracker: tracker}, nil)
+	request := &export{receiver: f.Receiver, caller: tracker, payload: encodeRequest(0)}
+	require.ErrorIs(t, request.startAppend(new(summary.Batch)), errAbandoned)
+	require.Empty(t, f.calls)
+}
