@@ -223,6 +223,8 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [restarted-second-cluster.md](restarted-second-cluster.md) | A stopped second cluster returned after `declare-lost` and a restart |
 | [emptied-groups.md](emptied-groups.md) | A group whose replicas were all emptied stopped the cluster without a remedy |
 | [lost-metadata.md](lost-metadata.md) | Restarted survivors could not recover destroyed metadata |
+| [old-metadata-replicas.md](old-metadata-replicas.md) | Metadata replicas with old disks lost records without a mark |
+| [stale-replica-retention.md](stale-replica-retention.md) | A stale metadata replica restored an earlier `retention` |
 | [leaderless-first-cluster.md](leaderless-first-cluster.md) | A second cluster outlived `declare-lost` (partly open) |
 | [indistinguishable-restores.md](indistinguishable-restores.md) | Why four known issues of restores have no fix |
 | [leader-without-metadata.md](leader-without-metadata.md) | `declare-lost` chose a leader that had no metadata |

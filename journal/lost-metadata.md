@@ -7,7 +7,7 @@ records were unreadable for good.
 
 **Cause.** Nodes outside the metadata group had its state only in memory.
 
-**Fix.** They store a copy in the file `state`. It is read only after `declare-lost` has forced a group without any replica, and only if no running member
+**Fix.** They store a copy in the file `state`. It is read after `declare-lost` has forced a group without any replica, or with [old ones](old-metadata-replicas.md), and only if no running member
 has a version that is as new. The copy is older than what the cluster has acted on, so each use of an old value had to be ruled out:
 
 | Risk | Why it does not occur |

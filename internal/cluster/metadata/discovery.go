@@ -61,6 +61,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		response.Seeds = s.config.Seeds
 	}
 	if !request.IsWaiting {
+		s.recordWitnessCopy(request.ClusterID, request.CopyVersion)
 		s.recordWitness(request.Node, request.Version)
 	}
 	if response.Record != nil && request.ClusterID == response.Record.Configuration.ClusterID {
@@ -100,7 +101,7 @@ func (s *Service) buildDiscoverRequest(record *clusterRecord, isCreator bool) *d
 	return &discoverRequest{
 		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
 		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
-		moveStatus: s.getMoveStatus(),
+		moveStatus: s.getMoveStatus(), CopyVersion: s.getStartCopy().Version,
 	}
 }
 
@@ -127,6 +128,7 @@ func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*disc
 func (s *Service) recordResponse(response *discoverResponse, clusterID uint64) {
 	node, record := response.Self.Process.Node, cmp.Or(response.Record, &clusterRecord{})
 	if !response.IsWaiting {
+		s.recordWitnessCopy(record.Configuration.ClusterID, response.CopyVersion)
 		s.recordWitness(node, record.Version)
 	}
 	if clusterID != 0 && record.Configuration.ClusterID == clusterID {

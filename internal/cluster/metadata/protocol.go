@@ -59,6 +59,8 @@ type discoverRequest struct {
 	// Subject is the caller of identifyPeers, and WithheldVersion that of its record once it has found an earlier node.
 	Subject         model.NodeID `cbor:",omitempty"`
 	WithheldVersion uint64       `cbor:",omitempty"`
+	// CopyVersion is discoverResponse.CopyVersion of the caller.
+	CopyVersion uint64 `cbor:",omitempty"`
 }
 
 type discoverResponse struct {

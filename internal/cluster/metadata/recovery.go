@@ -47,7 +47,8 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	s.clock.advanceTo(convertToReading(state.Time))
 	switch {
 	// If a witness has a newer version than the first leader, every replica has an old disk.
-	case s.machine.isRecoveryNeeded(), record.Version > state.Version && s.GetState().Version == 0:
+	case s.machine.isRecoveryNeeded(),
+		(record.Version > state.Version || s.hasNewerWitnessCopy(state)) && s.GetState().Version == 0:
 		return s.recoverState(ctx, state)
 	case state.Version != 0:
 		return nil
@@ -95,8 +96,8 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 		state = s.addDiscoveredPeers(state)
 	}
 	state, err := s.fetchNewestState(ctx, state)
-	if err == nil && state.Version == 0 && s.machine.isRecoveryNeeded() {
-		state, err = s.recoverStateFromCopy(ctx)
+	if err == nil && (state.Version == 0 && s.machine.isRecoveryNeeded() || s.hasNewerWitnessCopy(state)) {
+		state, err = s.recoverStateFromCopy(ctx, state)
 	}
 	if err != nil {
 		return err
@@ -107,6 +108,7 @@ func (s *Service) recoverState(ctx context.Context, state *State) error {
 	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", state.Version)
 	s.clock.advanceTo(convertToReading(state.Time))
 	state = state.clone()
+	s.getRecord().restoreLaterSettings(state)
 	state.startTerm(rand.Uint64(), true)
 	state.Version += recoveryVersionGap
 	state.LastStreamID += recoveryStreamIDGap

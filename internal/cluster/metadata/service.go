@@ -55,6 +55,8 @@ type Service struct {
 	record atomic.Pointer[clusterRecord]
 	// startCopy is the file stateCopyFileName as of the start, until this process replaces it, or nil.
 	startCopy atomic.Pointer[stateCopy]
+	// witnessCopyVersion is the highest CopyVersion in the discovery messages of this cluster.
+	witnessCopyVersion atomic.Uint64
 	// hasDamagedRecord is true if the directory belongs to a cluster although record was nil at the start.
 	hasDamagedRecord bool
 	// adoptionMutex orders the first assignment of record with the answers to a creator.

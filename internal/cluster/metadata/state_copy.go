@@ -15,8 +15,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// The members outside the metadata group store a copy of the state. It is used only after DeclareLost, if no replica
-// survives and no running member has a state that is as new. The cluster has acted on later versions, so the time since
+// The members outside the metadata group store a copy of the state. It is used only if neither the leader's replica
+// nor a running member has a state that is as new. The cluster has acted on later versions, so the time since
 // the copy's cursor is marked as lost. journal/lost-metadata.md has the argument.
 
 const (
@@ -136,11 +136,31 @@ func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 		}
 		members = append(s.locateMembers(newest).listMembers(), &s.config.Self)
 	}
-	// The record is stored at each change, so an earlier retention or identity never returns.
-	if later := record.Configuration; newest.Version != 0 && record.Version > newest.Version {
-		newest.Limits, newest.Identity, newest.Losses = later.Limits, later.Identity, later.Losses
-	}
+	record.restoreLaterSettings(newest)
 	return newest, nil
+}
+
+// restoreLaterSettings overwrites the limits, identity and losses of state if r is newer, from format version 5 on.
+// The record is stored at each change, so an earlier retention or identity never returns. state must be a clone.
+func (r *clusterRecord) restoreLaterSettings(state *State) {
+	later := r.Configuration
+	if state.Version != 0 && r.Version > state.Version && state.AllowsFormat(model.FormatVersion5) {
+		state.Limits, state.Identity, state.Losses = later.Limits, later.Identity, later.Losses
+	}
+}
+
+// recordWitnessCopy raises witnessCopyVersion to version. Call it before recordWitness, which permits an election.
+func (s *Service) recordWitnessCopy(clusterID, version uint64) {
+	for clusterID == s.getRecord().Configuration.ClusterID {
+		if known := s.witnessCopyVersion.Load(); version <= known || s.witnessCopyVersion.CompareAndSwap(known, version) {
+			return
+		}
+	}
+}
+
+// hasNewerWitnessCopy reports whether state is a replica's or a member's, and a witness has reported a newer copy.
+func (s *Service) hasNewerWitnessCopy(state *State) bool {
+	return state.Version != 0 && s.witnessCopyVersion.Load() > state.Version
 }
 
 // lacksMetadataReplica reports whether each node of state.MetadataGroup is among lost or responds without a replica.
@@ -178,11 +198,11 @@ func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []
 	return stored, nil
 }
 
-// recoverStateFromCopy is for a forced leader that has found no state. It returns errNoState if there is no copy.
-func (s *Service) recoverStateFromCopy(ctx context.Context) (*State, error) {
+// recoverStateFromCopy returns state if no reachable member has a newer copy.
+func (s *Service) recoverStateFromCopy(ctx context.Context, state *State) (*State, error) {
 	stored, err := s.fetchStateCopy(ctx)
-	if err != nil || stored.Version == 0 {
-		return nil, cmp.Or(err, errNoState)
+	if err != nil || stored.Version <= state.Version {
+		return state, err
 	}
 	running, err := s.fetchNewestState(ctx, &State{Members: stored.Members})
 	if err != nil || running.Version >= stored.Version {

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/knownissues"
 )
 
@@ -153,21 +155,111 @@ func TestDamagedCopiesAreNotUsed(t *testing.T) {
 	})
 }
 
+// keepFormatVersion4WithoutCopies crashes the last of six nodes, and removes it from c.nodes.
+func (c *testCluster) keepFormatVersion4WithoutCopies() {
+	c.crashNodes(c.nodes[5])
+	time.Sleep(time.Minute)
+	c.nodes = c.nodes[:5]
+	c.setFormatVersion4()
+	for _, node := range c.nodes[groupSize:] {
+		disk := node.config.Host.Disk
+		require.NoError(c, disk.Remove(node.getStateCopyPath())) // It is from version 5.
+		require.NoError(c, host.SyncDirectory(disk, node.config.Directory))
+	}
+	time.Sleep(time.Minute)
+	require.Equal(c, model.FormatVersion4, c.nodes[groupSize].GetState().FormatVersion)
+}
+
 func TestRestartedSurvivorsRecoverDestroyedMetadataAtFormatVersion4(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
-		c.crashNodes(survivors[2])
-		time.Sleep(time.Minute)
-		c.nodes, survivors = c.nodes[:5], survivors[:2]
-		c.setFormatVersion4()
-		for _, node := range survivors {
-			disk := node.config.Host.Disk
-			require.NoError(c, disk.Remove(node.getStateCopyPath())) // It is from version 5.
-			require.NoError(c, host.SyncDirectory(disk, node.config.Directory))
-		}
-		time.Sleep(time.Minute)
-		require.Equal(c, model.FormatVersion4, survivors[0].GetState().FormatVersion)
+		c.keepFormatVersion4WithoutCopies()
+		survivors = survivors[:2]
 		c.restartSurvivors(survivors...)
 		knownissues.ExpectFailure(c, survivors[0].DeclareLost(c.newContext(), append(lost, "node5")))
+	})
+}
+
+// backUpNodes returns a function that restores the current disks of nodes, which must then be stopped.
+func backUpNodes(nodes ...*testNode) (restoreDisks func()) {
+	var backups []simhost.Snapshot
+	for _, node := range nodes {
+		backups = append(backups, node.server.TakeSnapshot())
+	}
+	return func() {
+		for index, node := range nodes {
+			node.server.RestoreSnapshot(backups[index])
+		}
+	}
+}
+
+func TestReplicasWithOldDisksContinueFromANewerCopy(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, _ []model.NodeID) {
+		restoreDisks := backUpNodes(c.nodes[:groupSize]...)
+		stream := c.openStream(survivors[0], survivors[1])
+		time.Sleep(2 * time.Second)
+		last := c.nodes[0].GetState()
+		c.crashNodes(c.nodes...)
+		restoreDisks()
+		c.startNodes(c.nodes...)
+		state := survivors[0].GetState()
+		require.Contains(c, state.Streams, stream.ID)
+		require.True(c, slices.ContainsFunc(state.Losses, model.TimeRange{From: last.Cursor, To: last.Time}.Overlaps))
+	})
+}
+
+func TestStaleReplicaRestoresNoEarlierRetention(t *testing.T) {
+	t.Parallel()
+	for _, hasCopies := range []bool{true, false} {
+		runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+			const retention = 1000 * time.Hour
+			c.crashNodes(c.nodes[2])
+			require.NoError(c, survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention}))
+			time.Sleep(7 * time.Second)
+			for _, node := range survivors {
+				if node.stop(); !hasCopies {
+					require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), []byte("damaged")))
+				}
+			}
+			c.restartSurvivors(c.nodes[2:]...)
+			require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost[:2]))
+			require.Equal(c, retention, survivors[0].GetState().Limits.Retention)
+		})
+	}
+}
+
+func TestRestartOrRestoreOfAllNodesUsesNoCopy(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, _ []*testNode, _ []model.NodeID) {
+		c.crashNodes(c.nodes...)
+		restoreDisks := backUpNodes(c.nodes...)
+		for range 2 {
+			c.startNodes(c.nodes...)
+			time.Sleep(time.Minute)
+			state := c.nodes[0].GetState()
+			require.Empty(c, state.Losses)
+			require.Zero(c, countRecoveries(state.Version))
+			c.crashNodes(c.nodes...)
+			restoreDisks()
+		}
+	})
+}
+
+func TestReplicasWithOldDisksMarkTheRollbackAtFormatVersion4(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, _ []model.NodeID) {
+		c.keepFormatVersion4WithoutCopies()
+		restoreDisks := backUpNodes(c.nodes[:groupSize]...)
+		stream := c.openStream(survivors[0], survivors[1])
+		time.Sleep(10 * time.Second)
+		c.crashNodes(c.nodes...)
+		restoreDisks()
+		c.startNodes(c.nodes...)
+		var failure error
+		if state := survivors[0].GetState(); state.Streams[stream.ID] == nil && len(state.Losses) == 0 {
+			failure = fmt.Errorf("the state lacks stream %d, and Losses is empty", stream.ID)
+		}
+		knownissues.ExpectFailure(c, failure)
 	})
 }
