@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/ingest/grpcserver"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/summary"
 )
@@ -27,7 +29,11 @@ func (a *abandoningTracker) IsAbandoned() bool { return a.hasCorrected.Load() }
 func TestRequestThatIsAbandonedDuringAClockCheckIsNotSaved(t *testing.T) {
 	tracker := new(abandoningTracker)
 	f := startFixture(t, otlptest.Protobuf, Config{CommitTracker: tracker}, nil)
-	request := &export{receiver: f.Receiver, caller: tracker, payload: encodeRequest(0)}
+	call, err := f.newHandler().StartCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: tracker})
+	require.NoError(t, err)
+	request := call.(*grpcCall).export
+	defer request.releaseMemory()
+	require.NoError(t, request.appendPayload(encodeRequest(0)))
 	require.ErrorIs(t, request.startAppend(new(summary.Batch)), errAbandoned)
 	require.Empty(t, f.calls)
 }
