@@ -251,6 +251,9 @@ The following entries each record a bug, or the bugs of one cause: who found it,
 | [stale-after-applying.md](stale-after-applying.md) | A command that had applied was reported as stale |
 | [lost-checkpoint-replay.md](lost-checkpoint-replay.md) | The replay of a lost checkpoint never ended |
 | [merged-row-locations.md](merged-row-locations.md) | A merge failed on damaged row locations (partly open) |
+| [paused-constant-id.md](paused-constant-id.md) | A large trace reset the count of a constant trace ID |
+| [reordered-large-traces.md](reordered-large-traces.md) | One reordered request made successive large traces add up |
+| [second-agent-backlog.md](second-agent-backlog.md) | A second agent's backlog counted as a growing queue (partly open) |
 | [successive-large-traces.md](successive-large-traces.md) | Successive large traces were limited as one trace ID (partly open) |
 | [replaced-claim-first-seen.md](replaced-claim-first-seen.md) | A replaced claim left a wrong `first_seen` |
 | [agent-depth-limit.md](agent-depth-limit.md) | The agent discarded a gRPC request at its depth limit |

@@ -20,6 +20,8 @@ type deferral struct {
 	// firstDelaySeconds is the highest delay at the start of an early limit. It covers more than the first one, before
 	// which agents can deliver whole queues in turn, whose mean delay is half of that of their oldest spans.
 	firstDelaySeconds float64
+	// lastDelaySeconds is the delay at the start of the latest limit.
+	lastDelaySeconds float64
 	// timelyExcess is like backlogEstimate.excess, for the spans that the current limit has accepted.
 	timelyExcess [Bytes + 1]float64
 }
@@ -36,7 +38,12 @@ func (d *deferral) recordStart(input Input, delaySeconds float64) (isGrowing boo
 		d.firstDelaySeconds = max(d.firstDelaySeconds, delaySeconds)
 	}
 	d.lastLimitedAt, d.timelyExcess = input.Time, [Bytes + 1]float64{}
-	return delaySeconds > d.firstDelaySeconds+cycleTime.Seconds()/2
+	// Another agent's longer outage also raises the delay. But the spans that precede the first limit are finite, and
+	// the delay of later ones falls while their queue drains.
+	isGrowing = delaySeconds > d.firstDelaySeconds+cycleTime.Seconds()/2 &&
+		delaySeconds < input.Time.Sub(d.firstLimitedAt).Seconds() && delaySeconds >= d.lastDelaySeconds
+	d.lastDelaySeconds = delaySeconds
+	return isGrowing
 }
 
 // getMaxBacklogLimitTime exceeds the time for which resource holds a burst. A later shortage has another cause.
@@ -58,7 +65,7 @@ func (h *serviceHistory) canDeferOverflow(bucket *leakyBucket) bool {
 func (p *Policy) startBacklogLimit(input Input, history *serviceHistory, resource Resource, measure Measure) *Limit {
 	estimate := &history.backlogs[measure]
 	if !input.CanDeferBacklogs || !estimate.explainsExcess() ||
-		history.deferral.recordStart(input, history.recent.getPerSpan(DelaySeconds)) {
+		history.deferral.recordStart(input, history.recent.getPerSpan(DelaySeconds)-estimate.getUsualDelaySeconds()) {
 		return nil
 	}
 	minDelaySeconds := estimate.getUsualDelaySeconds() + min(estimate.outageSeconds, input.Settings.Window.Seconds())/2

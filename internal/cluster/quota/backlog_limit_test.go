@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
 
@@ -66,7 +67,34 @@ func TestBacklogWithAConstantDelayIsNotDiscarded(t *testing.T) {
 	knownissues.ExpectFailure(t, err)
 }
 
-// The usual traffic is a fifth of maxOneTraceRate.
+// The first queue drains for 20 minutes. Then an agent reconnects whose outage began after the first limit.
+func TestBacklogOfAnOutageThatBeginsDuringAnotherBacklogIsNotDiscarded(t *testing.T) {
+	var state deferral
+	cluster := newTestCluster()
+	input := Input{Time: cluster.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute}}
+	for _, delaySeconds := range []float64{600, 450, 300, 150} {
+		input.Time = input.Time.Add(5 * time.Minute)
+		require.False(t, state.recordStart(input, delaySeconds))
+	}
+	var failure error
+	if input.Time = input.Time.Add(5 * time.Minute); state.recordStart(input, 1000) {
+		failure = errors.New("the delay of the second queue counts as growth of the first")
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
+// The delay of a flood stops growing when the agent's queue is full.
+func TestFloodThatFillsItsQueueBeforeTheFirstLimitCountsAsGrowing(t *testing.T) {
+	var state deferral
+	cluster := newTestCluster()
+	input := Input{Time: cluster.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute}}
+	for seconds := 0.0; seconds <= 2100; seconds += 300 {
+		input.Time = input.Time.Add(5 * time.Minute)
+		require.Equal(t, seconds > 1800, state.recordStart(input, min(600+0.8*seconds, 1800)), seconds)
+	}
+}
+
+// The usual traffic is a fifth of MaxOneTraceRate.
 func TestBacklogOfOneTraceIDIsNotDiscarded(t *testing.T) {
 	usual := Usage{Spans: 4000, Bytes: 4000, RepeatedSpans: 4000}
 	err := newTestCluster().checkBacklog(t, testBacklog{usual: usual, outage: time.Hour}, string(ConstantTraceID))

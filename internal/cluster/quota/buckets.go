@@ -22,8 +22,8 @@ const (
 	// behindDivisor lowers both once storing lags, which shows that they were too high.
 	behindDivisor = 10
 
-	// A partition is assembled on one core, and holds an open trace in memory at once.
-	maxOneTraceRate, maxOneTraceSpans = 20_000, 2_000_000
+	// MaxOneTraceRate is in spans a second. A partition is assembled on one core, and holds an open trace in memory.
+	MaxOneTraceRate, maxOneTraceSpans = 20_000, 2_000_000
 )
 
 // leakyBucket allows each service rate of measure per second, plus size at once. It is for work that a cluster has no
@@ -65,6 +65,6 @@ func getBuckets(input Input) *bucketSet {
 		{StoreSpace, StoredBytes, pace, recurringSize, []Cause{NewFlows}},
 		{StoringTime, NovelTraces, storingRate, backlog, []Cause{UniqueNames}},
 		{StoringTime, HubLinks, linkRate, linkRate * maxStoringBacklog.Seconds(), []Cause{HubOfLinks}},
-		{AssemblyMemory, RepeatedSpans, maxOneTraceRate, maxOneTraceSpans, []Cause{ConstantTraceID}},
+		{AssemblyMemory, RepeatedSpans, MaxOneTraceRate, maxOneTraceSpans, []Cause{ConstantTraceID}},
 	}
 }

@@ -72,7 +72,7 @@ func (h *serviceHistory) updateLevels(buckets *bucketSet, window, elapsed time.D
 	for index, bucket := range buckets {
 		inflow := h.latest[bucket.measure]
 		if bucket.measure == RepeatedSpans {
-			inflow -= h.latest[EndedSpans]
+			inflow += h.latest[ResumedSpans] - h.latest[EndedSpans]
 		}
 		if isRejected && bucket.resource != StoreSpace {
 			inflow = 0

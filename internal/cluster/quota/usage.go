@@ -43,6 +43,8 @@ const (
 	DelaySeconds
 	// EndedSpans counts the earlier RepeatedSpans of traces that another large trace of the service has followed.
 	EndedSpans
+	// ResumedSpans counts the earlier EndedSpans of trace IDs that have continued.
+	ResumedSpans
 	measureCount
 )
 

@@ -199,6 +199,24 @@ func TestBacklogThatExceedsTheLogsIsNotDiscarded(t *testing.T) {
 	}
 }
 
+// Both agents have the same outage start. The second reconnects when the first has delivered its queue.
+func TestBacklogOfASecondAgentIsNotDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newLogCluster(t)
+		cluster.runFor(600, 16, 1)
+		cluster.runFor(1800, 16, 0)
+		for _, queue := range [][][]testSpan{cluster.queue, slices.Clone(cluster.queue)} {
+			cluster.queue = queue
+			for second := 0; len(cluster.queue) > 0; second++ {
+				require.Less(t, second, 7200)
+				cluster.runFor(1, 16, 20)
+			}
+			require.Zero(t, cluster.rejectedCount)
+		}
+		require.Less(t, cluster.maxFill, 1.0)
+	})
+}
+
 func TestFloodDuringTheLimitOfABacklogIsRejected(t *testing.T) {
 	for name, test := range map[string]struct{ spanRate, directRate, seconds int }{
 		"in the queue": {160, 0, 3600}, "from another host": {16, 160, 30},

@@ -76,6 +76,21 @@ func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
 			worker := n / 10 % 2
 			return testSpan{trace: 1 + worker + (n+2400*worker)/4800*2}
 		}},
+		"successive traces of 2.4M spans with a reordered request": {getSpan: func(n uint64) testSpan {
+			if n%4800 == 1 && n > 1 {
+				return testSpan{trace: n / 4800}
+			}
+			return testSpan{trace: 1 + n/4800}
+		}},
+		"successive traces of 2.4M spans with a retried request": {getSpan: func(n uint64) testSpan {
+			if n%4800 == 1000 && n > 1000 {
+				return testSpan{trace: n / 4800}
+			}
+			return testSpan{trace: 1 + n/4800}
+		}},
+		"constant trace ID that pauses for large traces": {
+			func(n uint64) testSpan { return testSpan{trace: 1 + n%2420/2000*(1+n/2420)} }, quota.ConstantTraceID,
+		},
 		"5 hosts with a constant trace ID each": {
 			func(n uint64) testSpan { return testSpan{trace: 1 + n/10%5} }, quota.ConstantTraceID,
 		},

@@ -2,7 +2,9 @@ package usage
 
 import (
 	"slices"
+	"time"
 
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
 
@@ -18,39 +20,73 @@ type repeatedRun struct {
 }
 
 type countedTrace struct {
+	// The spanCount of repeatedRun is the amount that the next end of the trace subtracts.
 	repeatedRun
 	lastRequest uint64
+	// excess is the number of spans beyond quota.MaxOneTraceRate, as of chargedAt.
+	excess    float64
+	chargedAt time.Time
+	// hasEnded is true after the first end. lateSpanCount counts the spans since then.
+	hasEnded      bool
+	lateSpanCount int
 }
 
+// hasResumed reports whether t has more spans after its end than retries explain. Such a trace does not end again.
+func (t *countedTrace) hasResumed() bool { return t.lateSpanCount > maxUsualTraceSpans }
+
 // countedTraces follows the trace IDs for which one service has been charged quota.RepeatedSpans. A trace has ended
-// once an ID that began after its last span is charged too. Concurrent IDs thus add up, but successive ones do not.
+// once another ID is first charged, if it had no span in the second half of that ID's requests. Concurrent IDs thus add
+// up, but successive ones do not. An ID that has resumed is charged its excess again.
 type countedTraces struct {
 	traces []countedTrace
-	// endedSpanCount is the sum of the ended traces' spans that takeEndedSpans has not returned.
+	// endedSpanCount is the balance of ended minus resumed spans that takeCorrections has not returned.
 	endedSpanCount int
 }
 
 func (c *countedTraces) addRun(run repeatedRun, requestNumber uint64) {
-	if index := slices.IndexFunc(c.traces, func(trace countedTrace) bool { return trace.id == run.id }); index >= 0 {
-		c.traces[index].spanCount += run.spanCount
-		c.traces[index].lastRequest = requestNumber
-		return
-	}
-	c.traces = slices.DeleteFunc(c.traces, func(trace countedTrace) bool {
-		hasEnded := trace.lastRequest <= run.firstRequest
-		if hasEnded {
-			c.endedSpanCount += trace.spanCount
+	index := slices.IndexFunc(c.traces, func(trace countedTrace) bool { return trace.id == run.id })
+	if index < 0 {
+		if c.endIdleTraces((run.firstRequest + requestNumber) / 2); len(c.traces) == maxCountedTraces {
+			return
 		}
-		return hasEnded
-	})
-	if len(c.traces) < maxCountedTraces {
-		c.traces = append(c.traces, countedTrace{run, requestNumber})
+		index, c.traces = len(c.traces), append(c.traces, countedTrace{repeatedRun: repeatedRun{id: run.id}})
+	}
+	trace, now := &c.traces[index], time.Now()
+	trace.excess = max(trace.excess-quota.MaxOneTraceRate*now.Sub(trace.chargedAt).Seconds(), 0)
+	if trace.hasEnded {
+		trace.lateSpanCount += run.spanCount
+	}
+	if resumedCount := int(trace.excess) - trace.spanCount; resumedCount > 0 && trace.hasResumed() {
+		c.endedSpanCount -= resumedCount
+		trace.spanCount += resumedCount
+	}
+	trace.spanCount += run.spanCount
+	trace.excess += float64(run.spanCount)
+	trace.lastRequest, trace.chargedAt = requestNumber, now
+}
+
+// endIdleTraces ends the traces without a span after lastRequest. If traces is full, it deletes the least recent one.
+func (c *countedTraces) endIdleTraces(lastRequest uint64) {
+	oldestIndex := -1
+	for index := range c.traces {
+		if trace := &c.traces[index]; trace.lastRequest <= lastRequest {
+			if !trace.hasResumed() {
+				c.endedSpanCount += trace.spanCount
+				trace.spanCount, trace.hasEnded = 0, true
+			}
+			if oldestIndex < 0 || trace.lastRequest < c.traces[oldestIndex].lastRequest {
+				oldestIndex = index
+			}
+		}
+	}
+	if len(c.traces) == maxCountedTraces && oldestIndex >= 0 {
+		c.traces = slices.Delete(c.traces, oldestIndex, oldestIndex+1)
 	}
 }
 
-// takeEndedSpans returns half of the remaining amount, because the metadata leader can miss or repeat a report.
-func (c *countedTraces) takeEndedSpans() int {
-	spanCount := (c.endedSpanCount + 1) / 2
+// takeCorrections returns half of the remaining amount, because the metadata leader can miss or repeat a report.
+func (c *countedTraces) takeCorrections() (endedSpans, resumedSpans float64) {
+	spanCount := c.endedSpanCount - c.endedSpanCount/2
 	c.endedSpanCount -= spanCount
-	return spanCount
+	return float64(max(spanCount, 0)), float64(max(-spanCount, 0))
 }

@@ -142,7 +142,7 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	}
 	total := m.unlisted.usage
 	for _, known := range m.services {
-		known.usage[quota.EndedSpans] = float64(known.countedTraces.takeEndedSpans())
+		known.usage[quota.EndedSpans], known.usage[quota.ResumedSpans] = known.countedTraces.takeCorrections()
 		total.Add(&known.usage, 1)
 	}
 	state := m.view.GetState()
