@@ -22,3 +22,8 @@ tries the shards again with the state that it has by then. 400 of 400 runs pass.
 wrote to the same disk. The black-box tests now run before the parallel stages.
 
 **Cost.** `declare-lost` can probe the shards once more, and CI runs the black-box tests before its other stages.
+
+## Two clocks compared without a tolerance
+
+`TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime` failed in 6 of 302 runs, when the refusing node's clock led the other's by 1 ms. It now permits
+10 ms. The bug that it tests is off by 55 s.
