@@ -30,3 +30,5 @@ processor reads the same JSON (`agent_keeps_cards_outside_strings`). Only lambda
 
 An OTLP/HTTP client does get its answer, because the OTLP receiver has no `write_timeout` by default.
 `TestCollectorAgentAnswersAnHTTPRequestAfterSlowProcessing` checks that again.
+
+**Cost.** Two more statements for a span with over 30 levels of nesting.

@@ -17,7 +17,7 @@ They are now left to that group (`TestFlushLeavesATraceToAGroupThatRetainsIt`).
 **Cost.** A backend that is down delays each removal by up to 20 s. Meanwhile the bucket is not listed, but its traces can be read by ID. A trace of an expiring group can be sent again for
 another group, and so can the unsettled traces before it if there are over 8,192. In the original history of over 2,000 exported traces, 16 to 20 losses and
 2 to 11 duplicates became no loss and 34 to 39 duplicates. They have [one cause](export-duplicates-after-expiry.md), which is open.
-The fix needs the committed horizon of format version 5.
+The fix needs the committed horizon of format version 5 (`TestExpiryWaitsForTheExportAtFormatVersion4`, an expected failure).
 
 **Tests.** `export_loses_members_of_expiring_group` and `export_false_expiry_degrades_status` failed before the fix.
 `TestFlushSendsOnlyTheExpiringTracesBeforeTheySettle`, `TestFlushPassesMoreUnsettledAdditionsThanCanBePending` and

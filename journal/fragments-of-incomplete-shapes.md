@@ -18,7 +18,10 @@ An independent tester stored 1,000 roots of 200 services under one trace ID. Its
 later silence. The search now disregards a truncated shape with several roots, which is no single request. `TestTruncatedTraceOfManyRootsHidesNoFlowDuringASilence`
 failed without that.
 
-## Regression: a torn copy hid its own flow
+## Open: a torn copy hides its own flow
 
-The same tester found that under `max_sibling_count`, a whole flow counted as a fragment of its torn copy, which merges fewer siblings. Such an incomplete shape now
-needs an operation that the flow lacks. `TestFlowWithMergedSiblingsIsNoFragmentOfItsOwnTornCopy` failed without that.
+The same tester found that under `max_sibling_count`, a whole flow counts as a fragment of its torn copy, which merges fewer siblings
+(`TestFlowWithMergedSiblingsIsNoFragmentOfItsOwnTornCopy`, an expected failure).
+
+9d4ab34 required an operation that the flow lacks. Another tester then had a torn trace announced that lacked an orphan of a repeated operation. That is worse, so the
+rule was undone. `TestFlowWithoutAnOrphanOfARepeatedOperationIsAFragment` fails with it.

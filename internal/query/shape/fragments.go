@@ -133,14 +133,6 @@ func (p Parts) mayRemainOfTruncated(whole Parts, omitted map[uint64]bool) bool {
 	})
 }
 
-// mayBeSmaller reports whether the trace of p may have fewer spans than that of whole.
-func (p Parts) mayBeSmaller(whole Parts, isWholeIncomplete bool) bool {
-	if p.MergesSiblings && isWholeIncomplete { // A torn copy of p merges fewer siblings, so it can have more nodes.
-		return !containsAll(p.Hashes, whole.Hashes, false)
-	}
-	return len(p.Hashes) < len(whole.Hashes) || p.MergesSiblings && p.Structure != whole.Structure
-}
-
 // AddFlow adds the possible fragments of flow to s.Found.
 func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 	if s.MayBeMissing != nil && !flow.mayHaveService(s.MayBeMissing) {
@@ -160,13 +152,11 @@ func (s *FragmentSearch) AddFlow(fingerprint model.Fingerprint, flow *Shape) {
 		}
 		return
 	}
-	isIncomplete := len(whole.Roots) > 0 && slices.ContainsFunc(flow.Nodes, func(node Node) bool {
-		return node.Parent == OrphanParent
-	})
 	for _, part := range slices.Compact(slices.Clone(whole.Hashes)) {
 		for _, index := range s.byRarestPart[part] {
 			parts := s.candidates[index]
-			if parts.mayBeSmaller(whole, isIncomplete) && parts.Fingerprint != fingerprint &&
+			mayBeSmaller := len(parts.Hashes) < len(whole.Hashes) || parts.MergesSiblings && parts.Structure != whole.Structure
+			if mayBeSmaller && parts.Fingerprint != fingerprint &&
 				containsAll(whole.Hashes, parts.Hashes, !parts.MergesSiblings) && s.mayLackSelectedSpan(parts, flow, whole) {
 				s.addFound(index)
 			}

@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 
 	"flowdedup/internal/otlp"
 )
@@ -77,6 +79,20 @@ func TestFlowWithMergedSiblingsIsNoFragmentOfItsOwnTornCopy(t *testing.T) {
 	whole := Build(spans, 2).ListParts()
 	whole.MergesSiblings = true
 	search := NewFragmentSearch([]Parts{whole})
-	search.AddFlow(model.Fingerprint{1}, Build(spans[:len(spans)-1], 2))
-	require.Empty(t, search.Found)
+	var failure error
+	if search.AddFlow(model.Fingerprint{1}, Build(spans[:len(spans)-1], 2)); len(search.Found) > 0 {
+		failure = errors.New("the whole flow counts as a fragment of its torn copy")
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
+func TestFlowWithoutAnOrphanOfARepeatedOperationIsAFragment(t *testing.T) {
+	spans := []otlp.SpanDescription{
+		newSpan(1, 0, "shop", "checkout"), newSpan(2, 1, "database", "query"), newSpan(4, 3, "database", "query"),
+	}
+	torn := Build(spans[:2], 2).ListParts()
+	torn.MergesSiblings = true
+	search := NewFragmentSearch([]Parts{torn})
+	search.AddFlow(model.Fingerprint{1}, Build(spans, 2))
+	require.Equal(t, []int{0}, search.Found)
 }
