@@ -20,3 +20,8 @@ from the copy's first unsealed one until then.
 **Limits.** Before format version 5 there is no copy, for the reason in [lost-metadata.md](lost-metadata.md), so the bug remains
 (`TestReplicasWithOldDisksMarkTheRollbackAtFormatVersion4`). Disks that are newer than every copy are not recognized as old. If every node with a newer copy fails
 between its discovery message and the leader's call, the leader continues from its own version.
+
+## Regression: the recovery erased its own mark
+
+An independent tester changed `retention` a second before the failure. The newer `cluster` record then replaced the loss ranges, including the one that the recovery had just added.
+Its ranges are now added instead. `TestStaleCopyWithANewerRecordKeepsItsLossRange` failed without that.

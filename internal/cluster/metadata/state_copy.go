@@ -140,12 +140,15 @@ func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 	return newest, nil
 }
 
-// restoreLaterSettings overwrites the limits, identity and losses of state if r is newer, from format version 5 on.
-// The record is stored at each change, so an earlier retention or identity never returns. state must be a clone.
+// restoreLaterSettings overwrites the limits and identity of state, and adds to its losses, if r is newer, from format
+// version 5 on. The record is stored at each change, so an earlier retention never returns. state must be a clone.
 func (r *clusterRecord) restoreLaterSettings(state *State) {
 	later := r.Configuration
 	if state.Version != 0 && r.Version > state.Version && state.AllowsFormat(model.FormatVersion5) {
-		state.Limits, state.Identity, state.Losses = later.Limits, later.Identity, later.Losses
+		state.Limits, state.Identity = later.Limits, later.Identity
+		for _, loss := range later.Losses {
+			state.addLossRange(loss)
+		}
 	}
 }
 

@@ -263,3 +263,13 @@ func TestReplicasWithOldDisksMarkTheRollbackAtFormatVersion4(t *testing.T) {
 		knownissues.ExpectFailure(c, failure)
 	})
 }
+
+func TestStaleCopyWithANewerRecordKeepsItsLossRange(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		state := c.recoverFromStaleCopy(survivors, lost, func() error {
+			return survivors[0].SetLimits(c.newContext(), model.Limits{Retention: 1000 * time.Hour})
+		})
+		require.NotEmpty(c, state.Losses)
+	})
+}
