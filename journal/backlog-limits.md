@@ -27,3 +27,9 @@ The first part [was fixed later](large-backlogs.md).
 |---|---|---|---|---|
 | A pending backlog was rejected after the operator had set the same limit again. | Each command reset `UnusedSpanCount`. | The same rate changes nothing. Another rate keeps the unused time. | `TestFixedLimitThatIsSetAgainAcceptsAPendingBacklog` | Repeating the command no longer ends a rejection. |
 | One span in the old report of a resumed node admitted five times the limit. | Its `ReportDelay` applied to the whole rate. | A late report raises the bound by at most its own spans. | `TestOldReportOfAResumedNodeDoesNotAdmitAFloodAboveAFixedLimit` | None |
+
+## Open: a flood with a slow clock
+
+An independent tester saw a flood from a new service whose clock was an hour slow get this limit in 4 of 16 runs. The other services in its queue lagged by up to 12 s, and
+21 of 59 records were marked. No span was discarded, so the limit stays. A new service has no usual delay, and any variation then passes for a draining queue.
+That is the probable cause: `TestFloodWithASlowClockAndAVaryingDelayIsNoBacklog` shows it in a model. No fix was tried.

@@ -162,3 +162,9 @@ Four independent testers read the changed tests. Those not listed are as strict 
 | The fixture `logCluster` | Slightly weaker: it does not count the retryable refusals of a backlog. |
 | The agent's `postJSON` and readiness probe | Weaker, because they retried 503. Both changes are undone. |
 | `lost_metadata_after_restart_is_unrecoverable` | Its new check passed even without any record. It now requires one. |
+
+## 75d82c3 to 10263c6
+
+An independent tester read the changed tests. Two became expected failures because their fixes were undone: `agent_discards_deep_link_attribute`, whose Go test was deleted,
+and `TestFlowWithMergedSiblingsIsNoFragmentOfItsOwnTornCopy`. `TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime` is weaker by [10 ms](unreliable-tests.md#two-clocks-compared-without-a-tolerance).
+The others are as strict or stricter.

@@ -27,3 +27,8 @@ wrote to the same disk. The black-box tests now run before the parallel stages.
 
 `TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime` failed in 6 of 302 runs, when the refusing node's clock led the other's by 1 ms. It now permits
 10 ms. The bug that it tests is off by 55 s.
+
+## A partition's refusal began 1 ms late
+
+`TestShortPartitionOfTheLeaderAndANonVoterCountsAsRefusal` failed in 31 of 600 runs, when the partition began just as a state arrived. The refusal began at the node's own
+reading after that. It now begins 100 ms earlier, and the test's conditions are unchanged.

@@ -21,7 +21,8 @@ const minUnansweredDuration = downTimeout - overdueHeartbeatAge
 func (s *Service) watchIsolation(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, replaced := s.WatchState()
-		contactTime, voters := s.GetTime(), state.MetadataGroup.Voters
+		// The partition can have begun while state was on its way, and this node's clock can lead the others'.
+		contactTime, voters := s.GetTime().Add(-clockLeadTolerance), state.MetadataGroup.Voters
 		select {
 		case <-ctx.Done():
 		case <-replaced:

@@ -49,7 +49,8 @@ func TestShortPartitionOfTheLeaderAndANonVoterCountsAsRefusal(t *testing.T) {
 		require.NotContains(c, leader.GetState().MetadataGroup.Voters, others[2].getID())
 		partition := c.isolateNodes(4*time.Second, []*testNode{leader, others[2]}, others[:2])
 		time.Sleep(time.Minute)
-		require.True(c, leader.GetState().Refusals.coversRange(partition))
+		refusals := leader.GetState().Refusals
+		require.True(c, refusals.coversRange(partition), "partition %v, refusals %v", partition, refusals)
 	})
 }
 

@@ -110,6 +110,23 @@ func TestFloodOfANewServiceWithASlowClockIsNoBacklog(t *testing.T) {
 	require.Equal(t, SpanRate, cluster.limits["flood"].Cause)
 }
 
+func TestFloodWithASlowClockAndAVaryingDelayIsNoBacklog(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.runFor(time.Hour)
+	for second := 0; cluster.limits["flood"] == nil; second++ {
+		require.Less(t, second, 600)
+		// The flood's queue adds half a second of delay in each second.
+		delaySeconds := time.Hour.Seconds() + float64(second)/2
+		cluster.services["flood"] = &Usage{Spans: 100_000, Bytes: 10e6, DelaySeconds: 100_000 * delaySeconds}
+		cluster.runFor(time.Second)
+	}
+	var failure error
+	if cluster.limits["flood"].IsForBacklog() {
+		failure = errors.New("the flood has a retryable limit, which blocks the other services in its queue")
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
 func TestBacklogThatExceedsTheStoringTimeIsNotDiscarded(t *testing.T) {
 	for name, test := range map[string]struct {
 		usual          Usage
