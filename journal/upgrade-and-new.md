@@ -84,3 +84,9 @@ the raise loses the periods of outages and crashes. No full fix is possible, bec
 **Found by** an independent test, as `upgrade_after_limit_stalls_storing`: `findFirstWhole` read the header of every marked bucket.
 The fix skips the buckets for which `MayAllBePartial` holds, at no cost. `TestUpgradeReadsNoHeaderOfABucketThatALimitHasMarked` counts
 rows: it allows 24, and 203 are read without the fix.
+
+## Open: a final answer of `changes` changes
+
+An independent test of recorded histories found that `new_count` of a sealed range of format version 3 rises when a flow with an external parent recurs after the upgrade.
+From reading, `listFlowChanges` uses the flow's `IsAnnounced`, which any later record sets, and `classifyBuckets` accepts a record without a stored mark without reading its header.
+No fix was tried. `TestFinalChangesOfFormatVersion3StayEqualWhenAFlowRecurs` is expected to fail.
