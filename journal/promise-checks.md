@@ -9,7 +9,7 @@ A review of the second release numbered its 217 promises by area. The table give
 | Clients | f0a77d7, 40c8ef7 | Two histories with the export, `dump` and the Jaeger routes: 283,000 spans, 24 faults, 8 of 8 planted errors. The Python SDK and `send`. | No violation |
 | Operations | 842acca to a4b0475 | Ten random sequences of runbook steps under load, old backups, 52 moves, and upgrades with TLS. Errors were planted only in records, counts and spans. | No violation |
 | Reviews | 5d7765d to 3f77226 | Five attempts to break the fixes, with rollouts, drains under faults, and 2,414 traces compared with the second release | See the finds |
-| Finds | As above | One script showed the promise broken in one way. Each is fixed or a [known issue](../README.md#known-issues). | |
+| Finds | As above | One script showed the promise broken in one way. Each is fixed or a [known issue](../docs/known-issues.md). | |
 
 | Area | Histories | Limits | Clients | Operations | Reviews | Only by a find | Not by these runs |
 |---|---|---|---|---|---|---|---|

@@ -1,5 +1,5 @@
-// Package knownissues runs the tests of open bugs as expected failures. tests.txt lists them, and the README's known
-// issues describe them. See docs/testing.md#known-issues.
+// Package knownissues runs the tests of open bugs as expected failures. tests.txt lists them, and
+// docs/known-issues.md describes them. See docs/testing.md#known-issues.
 package knownissues
 
 import (

@@ -80,16 +80,14 @@ func TestTableListsEveryScriptAndMarkedGoTest(t *testing.T) {
 	assert.ElementsMatch(t, listed, existing, "list A is tests.txt, and list B the scripts and marked Go tests")
 }
 
-func TestReadmeListsEveryOpenBug(t *testing.T) {
+func TestKnownIssuesPageListsEveryOpenBug(t *testing.T) {
 	var open, described []string
 	for _, row := range readTable(t) {
 		if row.expectation != expectFixed {
 			open = append(open, strings.ToLower(row.group)+": "+row.name)
 		}
 	}
-	_, section, _ := strings.Cut(readFile(t, repositoryRoot+"/README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	_, body, _ := strings.Cut(section, "|---|---|---|\n")
+	_, body, _ := strings.Cut(readFile(t, repositoryRoot+"/docs/known-issues.md"), "|---|---|---|\n")
 	for _, cells := range regexp.MustCompile(`(?m)^\|(.*?)\|(.*)\|(.*)\|$`).FindAllStringSubmatch(body, -1) {
 		group := strings.ToLower(strings.TrimSpace(cells[1]))
 		assert.NotEmpty(t, strings.TrimSpace(cells[2]), "group %q has no description", group)
@@ -97,7 +95,7 @@ func TestReadmeListsEveryOpenBug(t *testing.T) {
 			described = append(described, group+": "+strings.Trim(name, "` "))
 		}
 	}
-	assert.ElementsMatch(t, open, described, "list A is tests.txt, and list B the README's known issues")
+	assert.ElementsMatch(t, open, described, "list A is tests.txt, and list B docs/known-issues.md")
 }
 
 func TestEveryLibraryFileIsUsed(t *testing.T) {

@@ -58,6 +58,7 @@ type configuration struct {
 	FormatVersion     model.FormatVersion
 	Version4From      model.Time `cbor:",omitempty"`
 	Version5From      model.Time `cbor:",omitempty"`
+	Version6From      model.Time `cbor:",omitempty"`
 	Terms             []Term     `cbor:",omitempty"`
 	ColdStartTime     model.Time `cbor:",omitempty"`
 }
@@ -65,7 +66,7 @@ type configuration struct {
 func (s *State) getConfiguration() configuration {
 	return configuration{
 		s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses, s.FormatVersion,
-		s.Version4From, s.Version5From, s.Terms, s.ColdStartTime,
+		s.Version4From, s.Version5From, s.Version6From, s.Terms, s.ColdStartTime,
 	}
 }
 
@@ -73,6 +74,7 @@ func (s *State) setConfiguration(c configuration) {
 	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
 	s.ExpectedNodeCount, s.Removed, s.Losses, s.Terms = c.ExpectedNodeCount, c.Removed, c.Losses, c.Terms
 	s.ColdStartTime = c.ColdStartTime
+	s.Version6From = c.Version6From
 	s.FormatVersion, s.Version4From, s.Version5From = resolveFormat(c.FormatVersion), c.Version4From, c.Version5From
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)

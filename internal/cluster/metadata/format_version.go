@@ -56,8 +56,11 @@ func (c *controller) raiseFormatVersion(state *State) {
 		if !state.AllowsFormat(model.FormatVersion4) {
 			state.Version4From = from
 		}
-		if common == model.FormatVersion5 {
+		if !state.AllowsFormat(model.FormatVersion5) && common >= model.FormatVersion5 {
 			state.Version5From = from
+		}
+		if common == model.FormatVersion6 {
+			state.Version6From = from
 		}
 		state.FormatVersion = common
 		state.addVersion3Refusals()

@@ -32,6 +32,8 @@ type State struct {
 	Version4From model.Time
 	// Version5From is the same for version 5.
 	Version5From model.Time
+	// Version6From is the same for version 6.
+	Version6From model.Time
 	Settings     model.Settings
 	Limits       model.Limits
 	Identity     model.IdentityHistory

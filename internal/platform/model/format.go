@@ -8,7 +8,8 @@ const (
 	FormatVersion3 FormatVersion = 3
 	FormatVersion4 FormatVersion = 4
 	FormatVersion5 FormatVersion = 5
+	FormatVersion6 FormatVersion = 6
 
 	OldestFormatVersion = FormatVersion3
-	LatestFormatVersion = FormatVersion5
+	LatestFormatVersion = FormatVersion6
 )
