@@ -24,6 +24,9 @@ func (f *Flow) AppendJSONFields(output []byte) []byte {
 	output = appendTime(append(output, `,"first_seen":`...), f.FirstSeen)
 	output = strconv.AppendBool(append(output, `,"may_be_partial":`...), f.MayBePartial)
 	output = strconv.AppendBool(append(output, `,"new":`...), f.IsNew)
+	if f.SubsetOf != nil {
+		output = appendID(append(output, `,"subset_of":`...), f.SubsetOf[:])
+	}
 	output = appendString(append(output, `,"root_service":`...), f.RootService)
 	output = appendString(append(output, `,"root_name":`...), f.RootName)
 	output = strconv.AppendInt(append(output, `,"span_count":`...), int64(f.SpanCount), 10)

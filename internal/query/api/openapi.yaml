@@ -359,6 +359,7 @@ components:
         first_seen: {$ref: "#/components/schemas/Time"}
         may_be_partial: {type: boolean, description: The cluster may have kept spans of the representative from arriving.}
         new: {type: boolean}
+        subset_of: {$ref: "#/components/schemas/ID"}
         root_service: {type: string}
         root_name: {type: string}
         span_count: {type: integer}

@@ -67,10 +67,12 @@ type Flow struct {
 	FirstSeen time.Time `json:"first_seen"`
 	// MayBePartial is true if the cluster may have kept spans of the representative from arriving.
 	MayBePartial bool `json:"may_be_partial"`
-	// IsNew is true in the first record without MayBePartial of a flow that is complete or has an external parent.
-	IsNew       bool   `json:"new"`
-	RootService string `json:"root_service"`
-	RootName    string `json:"root_name"`
+	// The first record of a flow that is complete or has an external parent gets either IsNew or SubsetOf, once all
+	// earlier records are stored. SubsetOf is the smallest earlier shape of which the flow could be a torn trace.
+	IsNew       bool               `json:"new"`
+	SubsetOf    *model.Fingerprint `json:"subset_of,omitempty"`
+	RootService string             `json:"root_service"`
+	RootName    string             `json:"root_name"`
 	// SpanCount counts the spans of the representative.
 	SpanCount   int  `json:"span_count"`
 	MemberCount int  `json:"member_count"`
