@@ -1,0 +1,39 @@
+// Package mask replaces the digits of payment card numbers in OTLP requests with asterisks.
+//
+// A card number is 13 to 19 digits that start with an issuer's prefix and pass the Luhn check. The digits are one whole
+// run, or consecutive whole runs with separators between them. Digits inside a hexadecimal ID or a UUID, or after a
+// decimal point, are no card number. The time is linear in the size of the request.
+package mask
+
+import "flowdedup/internal/otlp"
+
+// Config holds the options of a Masker.
+type Config struct {
+	// ExemptKeys lists the keys of the attributes and map entries that are never masked.
+	ExemptKeys []string
+	// OnMask, if not nil, is called for each masked value, possibly concurrently. key is that of the attribute, or the
+	// name of another field in parentheses, such as "(name)". Both arguments are masked, and can be long or invalid UTF-8.
+	OnMask func(service, key string)
+}
+
+// Masker masks requests. It is safe for concurrent use.
+type Masker struct {
+	replacer otlp.TextReplacer
+}
+
+// New returns a Masker for config.
+func New(config Config) *Masker {
+	exemptKeys := make(map[string]bool, len(config.ExemptKeys))
+	for _, key := range config.ExemptKeys {
+		exemptKeys[key] = true
+	}
+	return &Masker{otlp.TextReplacer{
+		MinSize: minDigitCount, Replace: ReplaceCardNumbers, ExemptKeys: exemptKeys, OnReplace: config.OnMask,
+	}}
+}
+
+// MaskRequest returns a masked copy of request, an uncompressed ExportTraceServiceRequest, or request itself if it has
+// no card number. A numeric attribute value that is a card number becomes a string. It fails if request is malformed.
+func (m *Masker) MaskRequest(request []byte) ([]byte, error) {
+	return m.replacer.ReplaceInRequest(request)
+}

@@ -1,0 +1,25 @@
+# Masking card numbers
+
+## Problem
+
+The Collector configuration masked with six copies of a 400-character regular expression. It cost about 45 µs a span, took
+23 s for six 2 MB prompts with a date in them, could not compute a checksum, and missed bytes values, links and duplicate keys.
+
+## Choice
+
+`otlp.TextReplacer` walks the wire format by the schema, so a new field of text is covered once the schema lists it, and
+unknown fields are searched as bytes. It collects edits and copies the request once, and only if something matches.
+`mask.ReplaceCardNumbers` is the text rule, which a template encoder can call on constants and slots.
+
+| Option | Result |
+|---|---|
+| Rebuild each message on the way up | Not built. It copies a value once for each enclosing message, which is about 190 times at the nesting limit. |
+| Search the raw request for digits, and parse only on a hit | Not built. Integers and doubles are not text, so the walk is needed anyway. |
+| Any grouping for any part of a sequence | Rejected. A list of 100 small numbers has hundreds of parts with 13 to 19 digits, and a tenth pass the Luhn check. A whole sequence may have any grouping; a part needs groups of three or more. |
+| Try `%224111…` both with and without its escape | The first version. With 22 in front, Visa's test number is a valid Mastercard number, so the escape was masked too. The reading with the escape now has precedence. |
+| Check for a hexadecimal ID only around an ungrouped number | The first version. One of 200,000 random `traceparent` values lost digits: the span ID's last 11 and the flags `01`. |
+
+## What cannot be decided
+
+Two hexadecimal letters before a 14-digit number, or one before a 15-digit number, equal a span ID and are kept. The tracks of
+a magnetic stripe are recognized by their `^` or their expiry date. Encoded text, such as Base64 or UTF-16, is not searched.
