@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -66,7 +69,13 @@ type export struct {
 	limitReason      string
 	offeredSpanCount int
 
-	receivedAt time.Time
+	// arrivalDeadline, unless zero, is the value of agentapi.DeadlineHeader.
+	arrivalDeadline model.Time
+	// firstService is set only for a Forwarder.
+	firstService string
+
+	// startedAt is the time of the headers, and receivedAt that of the last byte.
+	startedAt, receivedAt time.Time
 	// clockUncertainty is CommitTracker.GetClockUncertainty at receivedAt. If it is positive, submitRequest sleeps.
 	clockUncertainty time.Duration
 	// submitRequest sets scanResult, and either waitForCommit or submitError.
@@ -77,19 +86,32 @@ type export struct {
 	submitError   error
 }
 
+func (r *Receiver) authorizeRequest(header grpcserver.Header) error {
+	if r.config.Authorize == nil {
+		return nil
+	}
+	switch err := r.config.Authorize(header.Authorization, header.TLS); {
+	case status.Code(err) == codes.PermissionDenied:
+		return &requestError{forbidden, err}
+	case err != nil:
+		return &requestError{unauthenticated, err}
+	}
+	return nil
+}
+
 // admitExport decides on a request from its headers. If the result is waiting, resumeExport must follow
 // header.Caller.EndWait.
 func (r *Receiver) admitExport(client *clientState, header grpcserver.Header) (*export, error) {
-	if r.config.Authorize != nil {
-		if err := r.config.Authorize(header.Authorization, header.TLS); status.Code(err) == codes.PermissionDenied {
-			return nil, &requestError{forbidden, err}
-		} else if err != nil {
-			return nil, &requestError{unauthenticated, err}
-		}
+	if err := r.authorizeRequest(header); err != nil {
+		return nil, err
 	}
 	compression, err := parseEncoding(header.Encoding)
 	if err != nil {
 		return nil, &requestError{unsupported, err}
+	}
+	arrivalDeadline, err := strconv.ParseInt(cmp.Or(header.ArrivalDeadline, "0"), 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf("%s is %.40q, but must be an integer", agentapi.DeadlineHeader, header.ArrivalDeadline)
 	}
 	memory, err := r.budget.admitRequest()
 	if err != nil {
@@ -98,6 +120,7 @@ func (r *Receiver) admitExport(client *clientState, header grpcserver.Header) (*
 	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
 	e.prefersRejection, e.clientQueue = header.OnLimit == "reject", &client.queue
 	e.origin = requestOrigin{userAgent: header.UserAgent, address: header.RemoteAddress, isForwarded: header.IsForwarded}
+	e.arrivalDeadline, e.startedAt = model.Time(arrivalDeadline), memory.uploadStart
 	e.ticket = admission.Ticket{Client: &client.admission, Timeout: header.Timeout, Waiter: header.Caller}
 	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
 		e.releaseMemory()
@@ -223,17 +246,25 @@ func (e *export) submitRequest() {
 	receiver.config.Gate.BeginScan()
 	defer receiver.config.Gate.EndScan()
 	batch := receiver.batches.Get().(*summary.Batch)
+	defer receiver.recycleBatch(batch)
+	if receiver.config.Forwarder != nil {
+		e.submitError = e.prepareForwarding(batch)
+		return
+	}
 	e.submitError = e.startAppend(batch)
 	e.spanCount, e.payloadSize = batch.SpanCount, len(e.getLoggedPayload().Data)
-	if cap(batch.Runs) <= maxPooledBatchSize {
-		receiver.batches.Put(batch)
-	}
 	if e.encoded.Data != nil {
 		e.memory.Free(e.payload)
 	}
 	// The next request reuses the buffer while it is in the CPU's cache. Its charge remains, for the Appender's copy.
 	bufferpool.Put(e.getLoggedPayload().Data)
 	e.payload, e.encoded = nil, otlp.Payload{}
+}
+
+func (r *Receiver) recycleBatch(batch *summary.Batch) {
+	if cap(batch.Runs) <= maxPooledBatchSize {
+		r.batches.Put(batch)
+	}
 }
 
 func (e *export) getLoggedPayload() otlp.Payload {
@@ -260,6 +291,7 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 		if e.caller.IsAbandoned() {
 			return errAbandoned
 		}
+		batch.ArrivalDeadline = e.arrivalDeadline
 		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch); err == nil {
 			return nil
 		} else if !errors.Is(err, stream.ErrStaleRules) {
@@ -279,9 +311,12 @@ func (e *export) trackCommit() (arrival model.Time, err error) {
 }
 
 // waitForResult follows submitRequest.
-func (e *export) waitForResult() (acknowledgement, error) {
+func (e *export) waitForResult() (Acknowledgement, error) {
 	if e.submitError != nil {
-		return acknowledgement{}, e.submitError
+		return Acknowledgement{}, e.submitError
+	}
+	if e.receiver.config.Forwarder != nil {
+		return e.forwardRequest()
 	}
 	var isArrivalPast <-chan time.Time
 	if e.clockUncertainty > 0 {
@@ -292,18 +327,22 @@ func (e *export) waitForResult() (acknowledgement, error) {
 		<-isArrivalPast
 	}
 	if errors.Is(err, stream.ErrRefused) {
-		return acknowledgement{}, &requestError{refused, err}
+		return Acknowledgement{}, &requestError{refused, err}
 	} else if err != nil {
-		return acknowledgement{}, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
+		return Acknowledgement{}, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
 	}
 	e.scanResult = e.addLimitedSpans(e.scanResult)
+	e.countAcknowledgement()
+	return Acknowledgement{Arrival: arrival, ScanResult: e.scanResult}, nil
+}
+
+func (e *export) countAcknowledgement() {
 	counters := &e.receiver.counters
 	counters.requests[accepted].Add(1)
 	counters.spansAccepted.Add(uint64(e.spanCount))
 	counters.spansRejected.Add(uint64(e.scanResult.RejectedSpans))
 	counters.payloadBytes.Add(uint64(e.payloadSize))
 	counters.latency.Observe(time.Since(e.receivedAt).Seconds())
-	return acknowledgement{arrival: arrival, ScanResult: e.scanResult}, nil
 }
 
 // scanPayload fills batch, and leaves in payload what is to be logged. It frees the decompressed request, so that the
@@ -321,7 +360,7 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 			return result, err
 		}
 		request, e.isJSON = e.payload, false
-	} else if e.compression == otlp.Deflate {
+	} else if e.compression == otlp.Deflate || e.compression != otlp.None && e.receiver.config.Forwarder != nil {
 		if err := e.replacePayload(request); err != nil {
 			return result, err
 		}
@@ -356,6 +395,9 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 // scanRequest scans the content of the payload. If memory allows it also encodes that, unless the result is larger than
 // the payload.
 func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanResult, error) {
+	if e.receiver.config.Forwarder != nil {
+		return e.receiver.scanner.Scan(request, forwardingRules, batch)
+	}
 	e.memory.Free(e.encoded.Data)
 	rules := e.receiver.config.Appender.GetRules()
 	e.encoded = otlp.Payload{Compression: otlp.Columns, Dictionary: e.receiver.config.Appender.GetDictionary(rules)}

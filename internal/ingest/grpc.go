@@ -7,8 +7,7 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/net/http2/hpack"
-
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/callstack"
@@ -54,6 +53,9 @@ type grpcHandler struct {
 func (r *Receiver) newHandler() grpcserver.Handler { return &grpcHandler{Receiver: r} }
 
 func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, error) {
+	if header.Method == agentapi.TopologyMethod && r.config.GetTopology != nil {
+		return r.startTopologyCall(header)
+	}
 	if header.Method != otlp.ExportMethod {
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
 		return nil, r.recordFailure(&requestError{unsupported, cause})
@@ -97,10 +99,7 @@ func (c *grpcCall) Finish() (grpcserver.Response, error) {
 		c.submitRequest()
 	}
 	result, err := c.waitForResult()
-	return grpcserver.Response{
-		Metadata: hpack.HeaderField{Name: arrivalHeader, Value: result.formatArrival()},
-		Message:  result.encodeResponse(false),
-	}, c.convertError(err)
+	return grpcserver.Response{Metadata: result.listHeaders(), Message: result.encodeResponse(false)}, c.convertError(err)
 }
 
 func (c *grpcCall) Abort() {

@@ -95,7 +95,9 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	isJSON := contentType == jsonContentType
 	result, err := r.receiveHTTPRequest(request, contentType)
 	if err == nil {
-		writer.Header()[arrivalHeader] = []string{result.formatArrival()}
+		for _, field := range result.listHeaders() {
+			writer.Header()[field.Name] = []string{field.Value}
+		}
 		writeResponse(writer, http.StatusOK, isJSON, result.encodeResponse(isJSON))
 		return
 	}
@@ -137,9 +139,9 @@ func checkRoute(request *http.Request) error {
 	return nil
 }
 
-func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (acknowledgement, error) {
+func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (Acknowledgement, error) {
 	if err := checkRoute(request); err != nil {
-		return acknowledgement{}, err
+		return Acknowledgement{}, err
 	}
 	caller := &httpCaller{request: request, decision: make(chan error, 1)}
 	isForwarded := false
@@ -152,23 +154,23 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 		RemoteAddress: request.RemoteAddr, IsForwarded: isForwarded,
 	})
 	if err != nil {
-		return acknowledgement{}, err
+		return Acknowledgement{}, err
 	}
 	defer export.releaseMemory()
 	if export.isJSON = contentType == jsonContentType; !export.isJSON && contentType != protobufContentType {
-		return acknowledgement{}, &requestError{unsupported, fmt.Errorf(
+		return Acknowledgement{}, &requestError{unsupported, fmt.Errorf(
 			"the Content-Type %.80q is not supported: use %s or %s", contentType, protobufContentType, jsonContentType)}
 	}
 	if err := export.setDeclaredSize(request.ContentLength); err != nil {
-		return acknowledgement{}, err
+		return Acknowledgement{}, err
 	}
 	if export.isWaiting {
 		if err := export.resumeExport(<-caller.decision); err != nil {
-			return acknowledgement{}, err
+			return Acknowledgement{}, err
 		}
 	}
 	if err := export.readPayload(request.Body); err != nil {
-		return acknowledgement{}, err
+		return Acknowledgement{}, err
 	}
 	export.endTransfer()
 	export.submitRequest()

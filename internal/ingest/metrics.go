@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"flowdedup/internal/platform/metric"
@@ -32,7 +33,7 @@ func (r *Receiver) GetStatus() Status {
 }
 
 func (r *Receiver) registerMetrics() {
-	factory := metric.NewFactory(r.config.Metrics, "flowdedup_ingest_")
+	factory := metric.NewFactory(r.config.Metrics, cmp.Or(r.config.MetricPrefix, "flowdedup_ingest_"))
 	for outcome, row := range outcomeTable {
 		factory.AddCounter("requests_total", "OTLP requests by outcome.",
 			prometheus.Labels{"outcome": row.metricLabel}, metric.AdaptInteger(r.counters.requests[outcome].Load))

@@ -28,6 +28,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -37,9 +38,6 @@ import (
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream"
 )
-
-// arrivalHeader is the response header that has a request's arrival time in Unix milliseconds.
-const arrivalHeader = "flowdedup-arrival-ms"
 
 // shutdownResponseTimeout is the time to answer the requests whose appends were cancelled by a shutdown.
 const shutdownResponseTimeout = time.Second
@@ -65,9 +63,12 @@ type CommitTracker interface {
 	EndCommitWait(start model.Time, isCommitted bool)
 }
 
-// Config configures a Receiver. Only Appender, ReadBatcher, GetLoad and GetTime are required.
+// Config configures a Receiver. Only ReadBatcher, GetLoad, GetTime and either Appender or Forwarder are required.
 type Config struct {
-	Appender Appender
+	Appender  Appender
+	Forwarder Forwarder
+	// GetTopology, unless nil, serves agentapi.TopologyMethod. The Receiver sets IsOverloaded.
+	GetTopology func(agentapi.TopologyRequest) agentapi.Topology
 	// ReadBatcher is the one that has wrapped the listeners.
 	ReadBatcher *host.ReadBatcher
 	// Run closes the listeners. A nil listener disables its protocol. For TLS, pass a tls.NewListener whose
@@ -125,6 +126,8 @@ type Config struct {
 	Gate    *priority.Gate
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// MetricPrefix is "flowdedup_ingest_" by default.
+	MetricPrefix string
 }
 
 // Receiver serves OTLP/gRPC and OTLP/HTTP.

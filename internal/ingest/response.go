@@ -4,23 +4,40 @@ import (
 	"strconv"
 
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 )
 
-// acknowledgement is the result of a saved request.
-type acknowledgement struct {
-	arrival model.Time
+// Acknowledgement is the result of a saved request.
+type Acknowledgement struct {
+	// Arrival is zero for a spooled request.
+	Arrival model.Time
+	// AttemptCount and IsSpooled are set only by a Forwarder.
+	AttemptCount int
+	IsSpooled    bool
 	otlp.ScanResult
 }
 
-func (a acknowledgement) formatArrival() string { return strconv.FormatInt(int64(a.arrival), 10) }
+func (a Acknowledgement) listHeaders() (fields []hpack.HeaderField) {
+	if a.Arrival != 0 {
+		fields = append(fields, hpack.HeaderField{Name: agentapi.ArrivalHeader, Value: strconv.Itoa(int(a.Arrival))})
+	}
+	if a.AttemptCount > 1 {
+		fields = append(fields, hpack.HeaderField{Name: agentapi.AttemptsHeader, Value: strconv.Itoa(a.AttemptCount)})
+	}
+	if a.IsSpooled {
+		fields = append(fields, hpack.HeaderField{Name: agentapi.SpooledHeader, Value: "true"})
+	}
+	return fields
+}
 
 // encodeResponse returns an ExportTraceServiceResponse.
-func (a acknowledgement) encodeResponse(isJSON bool) []byte {
+func (a Acknowledgement) encodeResponse(isJSON bool) []byte {
 	var response collectorpb.ExportTraceServiceResponse
 	if a.RejectionReason != "" {
 		response.PartialSuccess = &collectorpb.ExportTracePartialSuccess{

@@ -7,6 +7,7 @@ import (
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest"
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -162,7 +163,12 @@ func (p *pipeline) startReceiver() error {
 	if err != nil {
 		return err
 	}
+	directory := agentapi.NewDirectory(n.metadata, n.transport, n.describeForAgents())
+	n.startComponent("agent directory", directory.Run)
 	p.receiver = ingest.New(ingest.Config{
+		GetTopology: func(request agentapi.TopologyRequest) agentapi.Topology {
+			return directory.GetTopology(request, p.streams.GetStatus().IsWritable && p.checkAdmission() == nil)
+		},
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,

@@ -39,6 +39,7 @@ var (
 	errNoFollower    = fmt.Errorf("%w: no other node is available for the second copy", ErrRefused)
 	errDiskFailed    = fmt.Errorf("%w: the disk is stalled or failing", ErrRefused)
 	errQueueClosed   = fmt.Errorf("%w: %w", ErrRefused, errShutdown)
+	errPastDeadline  = fmt.Errorf("%w: the deadline for its arrival has passed", ErrRefused)
 	errAppendTimeout = fmt.Errorf("request was not synced on two nodes within %v", appendTimeout)
 	// errCommitted is the cause with which a committed group's outcome ends.
 	errCommitted = errors.New("committed")
@@ -156,6 +157,8 @@ func (q *appendQueue) addRecord(
 		return nil, 0, ErrStaleRules
 	case q.isFull():
 		return nil, 0, ErrQueueFull
+	case batch.ArrivalDeadline != 0 && arrival > batch.ArrivalDeadline:
+		return nil, 0, errPastDeadline
 	}
 	record := epochlog.Record{Compression: payload.Compression, Payload: payload.Data}
 	size := int64(len(record.Payload) + len(batch.Runs))

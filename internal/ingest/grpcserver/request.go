@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/ingest/agentapi"
 )
 
 // prefixSize is the size of a gRPC message's compression flag and length.
@@ -94,6 +96,8 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 			contentType, _, _ = strings.Cut(field.Value, ";")
 		case "grpc-encoding":
 			header.Encoding = field.Value
+		case agentapi.DeadlineHeader:
+			header.ArrivalDeadline = field.Value
 		case "grpc-timeout":
 			request.timeout = parseTimeout(field.Value)
 		case "flowdedup-on-limit":

@@ -61,10 +61,10 @@ func (w *responseWriter) queueResponse(streamID uint32, response Response) {
 	if !isOpen {
 		return
 	}
-	w.queueHeadersLocked(streamID, false,
+	fields := append(make([]hpack.HeaderField, 0, 4),
 		hpack.HeaderField{Name: ":status", Value: "200"},
-		hpack.HeaderField{Name: "content-type", Value: grpcContentType},
-		response.Metadata)
+		hpack.HeaderField{Name: "content-type", Value: grpcContentType})
+	w.queueHeadersLocked(streamID, false, append(fields, response.Metadata...)...)
 	stream.blockedData = data
 	w.queueDataLocked(streamID, stream)
 }

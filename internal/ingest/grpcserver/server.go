@@ -38,6 +38,8 @@ type Header struct {
 	RemoteAddress string
 	// IsForwarded is true if IsForwardingHeader is for any header.
 	IsForwarded bool
+	// ArrivalDeadline is the header agentapi.DeadlineHeader.
+	ArrivalDeadline string
 	// Timeout is the grpc-timeout header, or 0.
 	Timeout time.Duration
 	// TLS is nil on a plaintext connection.
@@ -92,8 +94,8 @@ type Call interface {
 
 // Response is the result of a successful call.
 type Response struct {
-	// Metadata is one response header.
-	Metadata hpack.HeaderField
+	// Metadata has the response headers.
+	Metadata []hpack.HeaderField
 	Message  []byte
 }
 

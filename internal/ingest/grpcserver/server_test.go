@@ -102,7 +102,7 @@ func (c *echoCall) Finish() (Response, error) {
 		return Response{}, status.Error(codes.Canceled, "abandoned")
 	}
 	c.server.finishedCalls.Add(1)
-	return Response{Metadata: hpack.HeaderField{Name: "key", Value: "value"}, Message: c.message}, nil
+	return Response{Metadata: []hpack.HeaderField{{Name: "key", Value: "value"}}, Message: c.message}, nil
 }
 
 func (c *echoCall) Abort() { c.server.openCalls.Add(-1) }

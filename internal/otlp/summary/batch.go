@@ -43,6 +43,8 @@ type Batch struct {
 	SpanCount int
 	// RulesVersion is the model.EpochRules version of the labels.
 	RulesVersion uint64
+	// ArrivalDeadline, unless zero, is the latest arrival time with which the request may be logged.
+	ArrivalDeadline model.Time
 	// HasIgnoreFlags is that of the model.EpochRules. The caller of AddSpan must then call Span.SetIgnoreFlags.
 	HasIgnoreFlags bool
 
@@ -60,7 +62,7 @@ type Batch struct {
 func (b *Batch) Reset(rules model.EpochRules) {
 	b.Section, b.Services = Section{Runs: b.Runs[:0], Layout: GetLayout(rules)}, b.Services[:0]
 	b.RulesVersion, b.SpanCount, b.service, b.openCount = rules.GetVersion(), 0, 0, 0
-	b.HasIgnoreFlags = rules.HasIgnoreFlags()
+	b.HasIgnoreFlags, b.ArrivalDeadline = rules.HasIgnoreFlags(), 0
 }
 
 // SetService sets the service.name of the spans that are added next.

@@ -1,0 +1,48 @@
+// Package agentapi defines what the OTLP ports of nodes and agents add to OTLP (docs/formats/agent-protocol.md).
+package agentapi
+
+import (
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// TopologyMethod is the gRPC method that answers a TopologyRequest with a Topology. Package codec encodes both.
+const TopologyMethod = "/flowdedup.agent.v1.Cluster/GetTopology"
+
+// Times in headers are cluster time in Unix milliseconds.
+const (
+	// DeadlineHeader has the latest arrival time with which a node may save a gRPC request.
+	DeadlineHeader = "flowdedup-deadline-ms"
+	// ArrivalHeader has the arrival time of an acknowledged request.
+	ArrivalHeader = "flowdedup-arrival-ms"
+	// AttemptsHeader has the number of an agent's attempts that may have been saved, if there are several.
+	AttemptsHeader = "flowdedup-attempts"
+	// SpooledHeader is "true" if an agent has acknowledged the request from its spool.
+	SpooledHeader = "flowdedup-spooled"
+)
+
+// TopologyRequest describes an agent.
+type TopologyRequest struct{ Zone string }
+
+// Topology is one node's description of itself and of its cluster.
+type Topology struct {
+	ClusterID uint64
+	// Time is the node's cluster time, between the request and the response.
+	Time   model.Time
+	Window time.Duration
+	Self   Node
+	// IsAvailable is false while the node refuses every request or drains.
+	IsAvailable  bool
+	IsOverloaded bool
+	// Nodes is a random sample of the live members that do not drain, from the agent's zone and from the others.
+	Nodes []Node
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	ID   model.NodeID
+	Zone string
+	// Address is that of OTLP/gRPC.
+	Address string
+}
