@@ -50,7 +50,7 @@ type Metadata interface {
 	GetLastKnownState() *metadata.State
 	FetchState(ctx context.Context) (*metadata.State, error)
 	GetClusterStatus(ctx context.Context) (*metadata.ClusterStatus, error)
-	ListEmptiedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.EmptiedGroup
+	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.BlockedGroup
 	GetCounters(ctx context.Context) (metadata.Counters, error)
 	SetLimits(ctx context.Context, limits model.Limits) error
 	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)

@@ -33,16 +33,16 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	if err != nil {
 		hasLeader := make(chan bool, 1)
 		go func() { hasLeader <- h.isLeaderServingReads(request.Context()) }()
-		emptiedGroups := make(chan []*metadata.EmptiedGroup, 1)
+		blockedGroups := make(chan []*metadata.BlockedGroup, 1)
 		go func() {
-			emptiedGroups <- h.config.Metadata.ListEmptiedGroups(request.Context(), []consensus.GroupID{consensus.MetadataGroup})
+			blockedGroups <- h.config.Metadata.ListBlockedGroups(request.Context(), []consensus.GroupID{consensus.MetadataGroup})
 		}()
 		status.Nodes = h.pingMembers(request.Context(), state)
 		if shortage := h.config.GetDiskShortage(); shortage != "" {
 			addDiskShortage(status, h.config.Node, shortage)
 		}
 		diagnoseWithoutQuorum(status, state, <-hasLeader)
-		diagnoseEmptiedGroups(status, <-emptiedGroups)
+		diagnoseBlockedGroups(status, <-blockedGroups)
 		return output.appendJSON(status)
 	}
 	status.Time, status.Leader = cluster.Time.UTC(), cluster.Leader
@@ -55,7 +55,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 	}
 	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)
-	diagnoseEmptiedGroups(status, h.config.Metadata.ListEmptiedGroups(request.Context(), cluster.LeaderlessGroups))
+	diagnoseBlockedGroups(status, h.config.Metadata.ListBlockedGroups(request.Context(), cluster.LeaderlessGroups))
 	diagnoseExport(status, cluster, state)
 	diagnoseServices(status, state)
 	return output.appendJSON(status)

@@ -3,8 +3,6 @@ package consensus
 import (
 	"errors"
 	"slices"
-
-	"flowdedup/internal/platform/model"
 )
 
 // A discarded replica continues empty under its ID, as after a restart with an old disk. Validation is then correct
@@ -44,6 +42,6 @@ func (g *Group) isAppliedElsewhere(index uint64) bool {
 	for _, replica := range g.GetStatus().Replicas {
 		addresses = append(addresses, replica.Address)
 	}
-	results := s.probeGroup(s.lifetime, s.newProbeRequest(g.id), addresses, func(model.NodeID) bool { return false })
+	results := s.probeAllNodes(s.lifetime, g.id, addresses)
 	return slices.ContainsFunc(results, func(response *probeResponse) bool { return response.AppliedIndex >= index })
 }

@@ -89,15 +89,6 @@ func (s *Service) attemptReconfiguration(
 	return err == nil, err
 }
 
-// HasNoReplica reports whether all of peers respond, and neither they nor the members that they name have a log of the
-// group, not even in a quarantined store.
-func (s *Service) HasNoReplica(ctx context.Context, id GroupID, peers []Peer) bool {
-	results := s.probeGroup(ctx, s.newProbeRequest(id), listAddresses(peers), func(model.NodeID) bool { return false })
-	hasLog := func(response *probeResponse) bool { return response.Last.Index > 0 || response.Quarantined != nil }
-	isMissing := func(peer Peer) bool { return results.getResponse(peer.Node) == nil }
-	return !slices.ContainsFunc(results, hasLog) && !slices.ContainsFunc(peers, isMissing)
-}
-
 func listAddresses(peers []Peer) (addresses []string) {
 	for _, peer := range peers {
 		addresses = append(addresses, peer.Address)

@@ -54,9 +54,8 @@ type Group struct {
 	mayHaveHistory bool
 	// quarantined is nil unless this node's last log is in a quarantined database.
 	quarantined *quarantinedReplica
-	// restoreFloor starts as quarantined.Last. It falls to the most advanced intact log whenever a merge has failed or
-	// has proved impossible, so the loss of that log makes the replica await a merge again.
-	restoreFloor logPosition
+	// isMergePending is true from a start with a quarantined log until its merge has failed for lack of intact data.
+	isMergePending bool
 	// isMerging is true while the next state generation belongs to a replicaMerge.
 	isMerging bool
 }

@@ -26,23 +26,13 @@ var (
 // replicaMerge is one attempt to rebuild this node's replica in its next state generation.
 type replicaMerge struct {
 	group *Group
-	// sources are the quarantined voters, which include local, and in a fallback also an intact voter.
+	// sources are the quarantined voters, which include local, and the most advanced intact voter.
 	local   *probeResponse
 	sources probeResults
 	// record is that of the result. Every source's state is read at the position record.Truncated.
 	record replicaRecord
 	// replays has an element for each source whose state is older.
 	replays map[model.NodeID]*stateReplay
-	// fallback, unless nil, also reads the intact voter, which is behind.
-	fallback *replicaMerge
-}
-
-func (m *replicaMerge) rebuildWithFallback(ctx context.Context) error {
-	err := m.rebuildReplica(ctx)
-	if errors.Is(err, errNoIntactCopy) && m.fallback != nil {
-		return m.fallback.rebuildReplica(ctx)
-	}
-	return err
 }
 
 func (m *replicaMerge) rebuildReplica(ctx context.Context) error {

@@ -11,9 +11,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// If a quorum of a group's voters have quarantined logs that are ahead of every intact one, the most advanced of them
-// has every committed entry. That voter rebuilds its replica from the readable parts of all quarantined voters. The
-// result is validated like any restarted replica. See journal/merged-quarantines.md.
+// If a voter's quarantined log is ahead of every other log, that voter rebuilds its replica from the readable parts of
+// the quarantined voters and of the most advanced intact one. The result is validated like any restarted replica.
+// See journal/merged-quarantines.md.
 
 const (
 	minMergeDelay = time.Second
@@ -39,24 +39,19 @@ func (g *Group) mergeQuarantines() {
 		if !g.isMergeSupported() {
 			continue
 		}
-		results := s.probeGroup(s.lifetime, s.newProbeRequest(g.id), addresses, func(model.NodeID) bool { return false })
-		intactLast := results.findMostAdvanced().Last // planMerge modifies results.
-		merge, shouldWait := g.planMerge(results, desired)
-		if startTime := time.Now(); merge != nil {
-			if err := merge.rebuildWithFallback(s.lifetime); err != nil && s.lifetime.Err() == nil {
-				s.config.Logger.Error("cannot merge the quarantined replicas of a Raft group", "group", g.id, "error", err)
-				delay = max(mergePauseFactor*time.Since(startTime), minMergePause)
-				shouldWait = errors.Is(err, errScanFailed) || errors.Is(err, errMergeSuperseded)
-			}
+		merge := g.planMerge(s.probeAllNodes(s.lifetime, g.id, addresses), desired)
+		if merge == nil {
+			continue
 		}
-		if shouldWait {
-			delay = min(delay, maxMergeDelay)
-		} else {
-			s.postEvent(func() {
-				if intactLast.compare(g.restoreFloor) < 0 {
-					g.restoreFloor = intactLast
-				}
-			})
+		startTime := time.Now()
+		err = merge.rebuildReplica(s.lifetime)
+		if err == nil || s.lifetime.Err() != nil {
+			continue
+		}
+		s.config.Logger.Error("cannot merge the quarantined replicas of a Raft group", "group", g.id, "error", err)
+		if !errors.Is(err, errScanFailed) && !errors.Is(err, errMergeSuperseded) {
+			delay = max(mergePauseFactor*time.Since(startTime), minMergePause)
+			s.postEvent(func() { g.isMergePending = false })
 		}
 	}
 }
@@ -64,19 +59,6 @@ func (g *Group) mergeQuarantines() {
 // isMergeSupported is false while a state also has the attached rows of entries that are not applied.
 func (g *Group) isMergeSupported() bool {
 	return g.id == MetadataGroup || g.service.usesRowFiles.Load()
-}
-
-// getRestoreFloor returns the position that an intact log must reach, or else the replica awaits a merge.
-func (g *Group) getRestoreFloor() logPosition {
-	if g.quarantined == nil || !g.isMergeSupported() || g.record.ID > g.quarantined.Record.ID {
-		return logPosition{}
-	}
-	return g.restoreFloor
-}
-
-// awaitsMerge reports whether the replica refuses to be restored from the logs of results, even if it is validated.
-func (g *Group) awaitsMerge(results probeResults) bool {
-	return results.findMostAdvanced().Last.compare(g.getRestoreFloor()) < 0
 }
 
 // listMergeAddresses returns the nodes that may have a replica, or nil if this node has no quarantined one.
@@ -96,40 +78,33 @@ func (g *Group) listMergeAddresses() []string {
 	return slices.Sorted(maps.Values(addresses))
 }
 
-// planMerge returns the merge that this node must run, if any. shouldWait is true if one may follow on any node.
-func (g *Group) planMerge(results probeResults, desired []Peer) (merge *replicaMerge, shouldWait bool) {
-	term, intactLast := results.getHighestTerm(), results.findMostAdvanced().Last
-	for _, response := range results {
-		if replica := response.Quarantined; replica != nil {
-			response.Record, response.Last = replica.Record, replica.Last
-		}
-		response.IsCurrent = response.Last.compare(intactLast) > 0 &&
-			(response.RestoreFloor.compare(intactLast) > 0 || intactLast.Index == 0)
+// planMerge returns the merge that this node must run, or nil.
+func (g *Group) planMerge(results probeResults, desired []Peer) *replicaMerge {
+	logs := results.includeQuarantines()
+	voters := logs.listVoters()
+	local := voters.findMostAdvanced()
+	if local.Node != g.service.config.Process.Node || !results.hasQuarantineAhead() || results.hasCurrentQuorum() ||
+		len(logs.listMissingNodes(desired)) > 0 {
+		return nil
 	}
 	// A removed replica may have another history, so only voters are sources.
-	voters := results.listVoters()
-	sources := slices.DeleteFunc(slices.Clone(results), func(response *probeResponse) bool {
-		return response.Quarantined == nil || !slices.Contains(voters, response)
-	})
-	slices.SortFunc(sources, func(a, b *probeResponse) int { return cmp.Compare(a.Node, b.Node) })
-	local := sources.findMostAdvanced()
-	node := g.service.config.Process.Node
-	if results.getResponse(node) == nil || len(results.listMissingNodes(desired)) > 0 {
-		return nil, true
+	var sources, intact probeResults
+	for _, response := range logs {
+		switch {
+		case !slices.Contains(voters, response):
+		case response.Quarantined != nil:
+			sources = append(sources, response)
+		case response.AppliedTerm != 0:
+			intact = append(intact, response)
+		}
 	}
-	if hasQuorum := results.hasCurrentQuorum(); !hasQuorum || local.Node != node {
-		return nil, hasQuorum
+	slices.SortFunc(sources, func(a, b *probeResponse) int { return cmp.Compare(a.Node, b.Node) })
+	if len(intact) > 0 {
+		sources = append(sources, intact.findMostAdvanced())
 	}
 	record := local.Record
-	record.Term, record.Vote, record.Membership = term, unknownVote, results.getMembership()
-	merge = g.newMerge(local, sources, record)
-	intact := slices.DeleteFunc(voters, func(response *probeResponse) bool {
-		return response.Quarantined != nil || response.AppliedTerm == 0
-	})
-	if len(intact) > 0 {
-		merge.fallback = g.newMerge(local, append(slices.Clip(sources), intact.findMostAdvanced()), record)
-	}
-	return merge, false
+	record.Term, record.Vote, record.Membership = results.getHighestTerm(), unknownVote, logs.getMembership()
+	return g.newMerge(local, sources, record)
 }
 
 // newMerge returns a merge at the highest applied position of sources.

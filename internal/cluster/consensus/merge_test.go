@@ -202,10 +202,13 @@ func TestMergePrecedesARestorationFromAReplicaThatIsBehind(t *testing.T) {
 					node.Start() // This moves the value to a blob file.
 				}
 				f.startWithDamagedValues(3, 3)
-				f.expected = older // As after the loss of two disks.
 			}
 			f.Nodes[2].Start()
-			f.requireReplicatedState(0)
+			if isMergeable {
+				f.requireReplicatedState(0)
+			} else {
+				f.requireLossOnlyAfterDeclaration(older, true, 0, 1)
+			}
 		})
 	}
 }

@@ -45,8 +45,8 @@ type probeResponse struct {
 	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
 	IsProberLearner bool
 	Quarantined     *quarantinedReplica `cbor:",omitempty"`
-	// RestoreFloor is Group.getRestoreFloor.
-	RestoreFloor logPosition
+	// HasQuarantine is true if the node has a quarantined store, of any group. IsMergePending is Group.isMergePending.
+	HasQuarantine, IsMergePending bool `cbor:",omitempty"`
 }
 
 func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
@@ -62,7 +62,8 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		}
 		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
-		response.Quarantined, response.RestoreFloor = group.quarantined, group.getRestoreFloor()
+		response.Quarantined, response.IsMergePending = group.quarantined, group.isMergePending
+		response.HasQuarantine = s.store.hasQuarantine
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex
@@ -138,12 +139,17 @@ func (s *Service) probeGroup(
 				results = append(results, response)
 			}
 		}
-		for _, m := range results.listMembers() {
+		for _, m := range results.includeQuarantines().listMembers() {
 			if !shouldSkip(m.Node) && results.getResponse(m.Node) == nil {
 				addresses = append(addresses, m.Address)
 			}
 		}
 	}
+}
+
+// probeAllNodes is probeGroup for a prober that awaits no validation and skips no node.
+func (s *Service) probeAllNodes(ctx context.Context, id GroupID, addresses []string) probeResults {
+	return s.probeGroup(ctx, s.newProbeRequest(id), addresses, func(model.NodeID) bool { return false })
 }
 
 // sendProbe passes the response of the node at address to responses, or nil if the call fails.

@@ -268,8 +268,9 @@ func (s *Service) refreshGroups() {
 	for _, group := range s.listGroups() {
 		if s.startedGroups[group.id] == nil {
 			s.startedGroups[group.id] = group
-			if group.quarantined = s.storedQuarantines[group.id]; group.quarantined != nil {
-				group.restoreFloor = group.quarantined.Last
+			group.quarantined = s.storedQuarantines[group.id]
+			if group.quarantined != nil {
+				group.isMergePending = true
 				s.workers.Go(group.mergeQuarantines)
 			}
 			if record, isStored := s.storedRecords[group.id]; isStored {

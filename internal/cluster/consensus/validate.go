@@ -106,7 +106,7 @@ func (r *replica) finishProbes(remote probeResults) {
 	record, state := &r.group.record, &r.validation
 	state.isProbing = false
 	local := &probeResponse{Node: r.service.config.Process.Node, Record: *record, Last: r.log.getLastPosition()}
-	local.Quarantined = r.group.quarantined
+	local.Quarantined, local.HasQuarantine = r.group.quarantined, r.service.store.hasQuarantine
 	results := append(probeResults{local}, remote...)
 	// Only a node that holds a log proves that this replica is not the last copy.
 	if slices.ContainsFunc(remote, func(response *probeResponse) bool {
@@ -124,10 +124,11 @@ func (r *replica) finishProbes(remote probeResults) {
 	}
 	voters := results.listVoters()
 	source := voters.findMostAdvanced()
-	if state.obstacle = r.findObstacle(results); state.obstacle == "" {
+	state.obstacle = r.findObstacle(results)
+	if state.obstacle == "" {
 		r.adoptBounds(source, results.getHighestTerm())
 	}
-	if r.node != nil && slices.Contains(voters, local) && !r.group.awaitsMerge(results) {
+	if r.node != nil && slices.Contains(voters, local) && !results.mayLackQuarantinedEntries() {
 		r.requestLogCopy(source)
 	}
 }
@@ -169,8 +170,8 @@ func (r *replica) findObstacle(results probeResults) string {
 	if missing := results.listMissingNodes(r.group.placement.Desired); len(missing) > 0 {
 		return fmt.Sprintf(" by nodes %v", missing)
 	}
-	if r.group.awaitsMerge(results) {
-		return ", whose quarantined log is ahead of all others and may be restored"
+	if results.mayLackQuarantinedEntries() {
+		return ", because a quarantined store may hold committed entries that no intact replica has"
 	}
 	// A change of the membership needs a majority, so one of a current majority would know of it.
 	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil && !results.hasCurrentQuorum() {

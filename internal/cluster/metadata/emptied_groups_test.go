@@ -66,7 +66,8 @@ func TestEmptiedShardRestartsOnlyAfterAllItsNodesAreDeclaredLost(t *testing.T) {
 		c.emptyNodes(holders...)
 		status, err := operator.GetClusterStatus(c.newContext())
 		require.NoError(c, err)
-		require.Equal(c, []*EmptiedGroup{{shard, ids}}, operator.ListEmptiedGroups(c.newContext(), status.LeaderlessGroups))
+		require.Equal(c, []*BlockedGroup{{ID: shard, Nodes: ids}},
+			operator.ListBlockedGroups(c.newContext(), status.LeaderlessGroups))
 		for _, nodes := range [][]model.NodeID{ids[:2], {"node1", "node3", "node4", "node5"}} {
 			require.ErrorIs(c, operator.DeclareLost(c.newContext(), nodes), errNodeRunning)
 		}
@@ -99,8 +100,8 @@ func TestEmptiedMetadataGroupContinuesFromARunningMember(t *testing.T) {
 		operator, ids := c.nodes[5], []model.NodeID{"node0", "node1", "node2"}
 		stream := c.openStream(c.nodes[4], operator)
 		c.emptyNodes(c.nodes[:3]...)
-		require.Equal(c, []*EmptiedGroup{{consensus.MetadataGroup, ids}},
-			operator.ListEmptiedGroups(c.newContext(), []consensus.GroupID{consensus.MetadataGroup}))
+		require.Equal(c, []*BlockedGroup{{ID: consensus.MetadataGroup, Nodes: ids}},
+			operator.ListBlockedGroups(c.newContext(), []consensus.GroupID{consensus.MetadataGroup}))
 		require.NoError(c, operator.DeclareLost(c.newContext(), ids))
 		c.requireProgress(c.nodes...)
 		require.Contains(c, c.nodes[0].GetState().Streams, stream.ID)

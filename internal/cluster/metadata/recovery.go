@@ -138,7 +138,7 @@ func (s *Service) fetchNewestState(ctx context.Context, state *State) (*State, e
 }
 
 // DeclareLost removes unreachable nodes together with their data. It needs no quorum, and may be
-// called before this process has joined. Running nodes are accepted only by restartEmptiedGroups.
+// called before this process has joined. Running nodes are accepted only by restartBlockedGroups.
 func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if err := s.checkClientWaiting(ctx); err != nil {
 		return err
@@ -157,7 +157,7 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	}
 	moved, hasOnlyCopy := s.listAnnouncements(), s.GetState().Version == 0 && s.startCopy.Load() != nil
 	if err := s.recoverMetadataGroup(ctx, nodes); errors.Is(err, errNodeRunning) {
-		return s.restartEmptiedGroups(ctx, nodes, err)
+		return s.restartBlockedGroups(ctx, nodes, err)
 	} else if err != nil {
 		return err
 	}

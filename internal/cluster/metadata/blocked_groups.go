@@ -1,0 +1,110 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/platform/model"
+)
+
+// A group elects no leader if none of its nodes has a replica, or if a damaged store may hold committed entries that
+// its replicas lack. It does not continue by itself, because the previous disks may only be unmounted, or may still be
+// repaired. The operator gives them up with DeclareLost, and the nodes stay members.
+
+var errNodeRunning = errors.New("is running: stop it first, or drain it instead")
+
+// BlockedGroup is a Raft group whose nodes are all running, and that waits for DeclareLost.
+type BlockedGroup struct {
+	ID consensus.GroupID
+	// Nodes are the voters without a replica, which DeclareLost must name.
+	Nodes []model.NodeID
+	// HasReplica is true if another node has an intact replica, which may lack committed entries.
+	HasReplica bool
+}
+
+// ListBlockedGroups probes the groups in ids, and returns those that are blocked.
+func (s *Service) ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*BlockedGroup {
+	state := s.GetLastKnownState()
+	groups := maps.Collect(state.iterateGroups)
+	return callEach(ctx, ids, peerCallTimeout, func(ctx context.Context, id consensus.GroupID) (*BlockedGroup, error) {
+		if groups[id] == nil || len(groups[id].Voters) == 0 {
+			return nil, nil
+		}
+		return s.probeGroup(ctx, state, id, groups[id]), nil
+	})
+}
+
+// probeGroup returns nil unless group is blocked.
+func (s *Service) probeGroup(ctx context.Context, state *State, id consensus.GroupID, group *Group) *BlockedGroup {
+	members := state.lookUpMembers(group.listNodes())
+	blockage := s.config.Consensus.FindBlockage(ctx, id, listPeers(members))
+	if blockage == nil {
+		return nil
+	}
+	// A founder that has its directory, and no quarantined store, has yet to create the group.
+	isFounder := func(ping *pingResponse) bool {
+		return slices.Contains(group.Founders, Replica{ping.Process.Node, ping.Process.StoreID})
+	}
+	pings := s.pingMembers(ctx, members, peerCallTimeout)
+	if len(pings) < len(members) || !blockage.HasQuarantine && slices.ContainsFunc(pings, isFounder) {
+		return nil
+	}
+	nodes := slices.DeleteFunc(blockage.NodesWithoutLog, func(node model.NodeID) bool {
+		return !slices.Contains(group.Voters, node)
+	})
+	return &BlockedGroup{ID: id, Nodes: nodes, HasReplica: blockage.HasReplica}
+}
+
+func listPeers(members []*Member) (peers []consensus.Peer) {
+	for _, member := range members {
+		peers = append(peers, consensus.Peer{Node: member.Process.Node, Address: member.Address})
+	}
+	return peers
+}
+
+// restartBlockedGroups forces the blocked groups whose BlockedGroup.Nodes are all among nodes. It returns rejection,
+// and changes nothing, if one of nodes belongs to no such group.
+func (s *Service) restartBlockedGroups(ctx context.Context, nodes []model.NodeID, rejection error) error {
+	state := s.GetLastKnownState()
+	groups := slices.DeleteFunc(s.ListBlockedGroups(ctx, slices.Sorted(maps.Keys(maps.Collect(state.iterateGroups)))),
+		func(group *BlockedGroup) bool {
+			return slices.ContainsFunc(group.Nodes, func(node model.NodeID) bool { return !slices.Contains(nodes, node) })
+		})
+	for _, node := range nodes {
+		if !slices.ContainsFunc(groups, func(group *BlockedGroup) bool { return slices.Contains(group.Nodes, node) }) {
+			return rejection
+		}
+	}
+	if groups[0].ID == consensus.MetadataGroup {
+		state, err := s.substituteStateCopy(ctx, state, nil)
+		if err != nil {
+			return err
+		}
+		return s.forceBlockedGroup(ctx, state, groups[0])
+	}
+	// A shard that continues from a replica marks its own losses.
+	if slices.ContainsFunc(groups, func(group *BlockedGroup) bool { return !group.HasReplica }) {
+		if err := s.AddLoss(ctx, model.TimeRange{From: state.Settings.Origin, To: s.GetTime() + 1}); err != nil {
+			return err
+		}
+	}
+	var shards errgroup.Group
+	for _, group := range groups {
+		shards.Go(func() error { return s.forceBlockedGroup(ctx, state, group) })
+	}
+	return shards.Wait()
+}
+
+func (s *Service) forceBlockedGroup(ctx context.Context, state *State, blocked *BlockedGroup) error {
+	// A group without voters continues from any member that has a replica, and needs the responses of all.
+	group := &Group{Founders: state.MetadataGroup.Founders}
+	if blocked.HasReplica {
+		group = maps.Collect(state.iterateGroups)[blocked.ID]
+	}
+	return s.forceGroup(ctx, state, blocked.ID, group, nil)
+}
