@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 )
 
@@ -54,13 +55,11 @@ func (c *delayedConn) endPartition(t *testing.T) {
 	c.isPartitioned = false
 }
 
-func TestAbandonedRequestsAreNotSaved(t *testing.T) {
+// The request reaches the node after its trace's window, and before its cancellation.
+func TestRequestWhoseClientHasGoneMayBeSavedWholeAndCountsAsLate(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
-	node := cluster.Nodes[0]
-	buildTraces := func(number int, name string) ptrace.Traces {
-		return harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(number), Name: name})
-	}
+	node, trace := cluster.Nodes[0], harness.NewTraceID(1)
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", node.OTLPGRPC)
 	require.NoError(t, err)
 	delayed := &delayedConn{Conn: socket}
@@ -68,28 +67,43 @@ func TestAbandonedRequestsAreNotSaved(t *testing.T) {
 		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return delayed, nil }))
 	require.NoError(t, err)
 	defer connection.Close()
-	exportTraces := func(traces ptrace.Traces, timeout time.Duration) error {
+	exportSpans := func(timeout time.Duration, spans ...harness.Span) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		_, err := ptraceotlp.NewGRPCClient(connection).Export(ctx, ptraceotlp.NewExportRequestFromTraces(traces))
+		request := ptraceotlp.NewExportRequestFromTraces(harness.BuildTraces(spans...))
+		_, err := ptraceotlp.NewGRPCClient(connection).Export(ctx, request)
 		return err
 	}
-	first := node.SendTraces(buildTraces(1, "awaited"))
-	require.NoError(t, exportTraces(buildTraces(2, "awaited"), time.Minute))
+	require.NoError(t, exportSpans(time.Minute))
+	opening := node.SendSpans(harness.Span{Trace: trace, Name: "awaited"})
 
 	delayed.startPartition()
-	require.Error(t, exportTraces(buildTraces(3, "gRPC during a partition"), time.Second))
+	require.Error(t, exportSpans(3*time.Second,
+		harness.Span{Trace: trace, ID: 2, Parent: 1, Name: "abandoned"},
+		harness.Span{Trace: trace, ID: 3, Parent: 1, Name: "abandoned"}))
 	time.Sleep(100 * time.Millisecond) // The client writes RST_STREAM asynchronously.
 	delayed.endPartition(t)
 
+	last := node.SendSpans(harness.Span{Trace: harness.NewTraceID(2), Name: "awaited"})
+	for _, record := range cluster.ReadSealedRecords(opening, last) {
+		require.NotContains(t, string(record.Traces), "abandoned")
+	}
+	require.Contains(t, []uint64{0, 2}, getAPI[api.Stats](t, node, "/api/v1/stats").SpansLate)
+}
+
+func TestHTTPRequestThatIsAbandonedDuringAPauseIsNotSaved(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	node := cluster.Nodes[0]
+	first := node.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "awaited"})
 	node.Pause()
 	for statusCode := http.StatusOK; statusCode == http.StatusOK; { // SIGSTOP is asynchronous.
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		statusCode, _ = node.TryGet(ctx, "/healthz")
 		cancel()
 	}
-	require.Error(t, exportTraces(buildTraces(4, "gRPC during a pause"), 500*time.Millisecond))
-	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(buildTraces(5, "HTTP during a pause"))
+	traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(2), Name: "abandoned"})
+	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 	require.NoError(t, err)
 	client := &http.Client{Timeout: 500 * time.Millisecond}
 	_, _, err = postBody(t.Context(), client, "http://"+node.OTLPHTTP+"/v1/traces", "application/x-protobuf", body)
@@ -97,8 +111,8 @@ func TestAbandonedRequestsAreNotSaved(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // The client closes the connection asynchronously.
 	node.Resume()
 
-	harness.WaitUntil(t, func(context.Context) error { return exportTraces(buildTraces(6, "awaited"), time.Minute) })
-	for _, record := range cluster.ReadSealedRecords(first, node.SendTraces(buildTraces(7, "awaited"))) {
+	last := node.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "awaited"})
+	for _, record := range cluster.ReadSealedRecords(first, last) {
 		require.Contains(t, string(record.Traces), "awaited")
 	}
 }

@@ -43,7 +43,7 @@ func postBody(
 }
 
 // The dialer acts as a TCP load balancer, which sends each connection to the next node.
-func TestClientsReconnectWithoutAFailedExport(t *testing.T) {
+func TestOnlyHTTPClientsReconnectAndNoExportFails(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Flags: []string{"--max-connection-age=200ms"}})
 	traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(1), Name: "pay"})
@@ -69,7 +69,7 @@ func TestClientsReconnectWithoutAFailedExport(t *testing.T) {
 	clients, ctx := errgroup.WithContext(ctx)
 	for range 8 {
 		clients.Go(func() (err error) {
-			for err == nil && grpcDialCount.Load() < expectedDialCount {
+			for err == nil && httpDialCount.Load() < expectedDialCount {
 				_, err = ptraceotlp.NewGRPCClient(connection).Export(ctx, ptraceotlp.NewExportRequestFromTraces(traces))
 			}
 			return err
@@ -85,6 +85,7 @@ func TestClientsReconnectWithoutAFailedExport(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, clients.Wait())
+	require.EqualValues(t, 1, grpcDialCount.Load())
 }
 
 func TestSlowUploadsDoNotBlockOtherClients(t *testing.T) {

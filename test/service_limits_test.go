@@ -209,3 +209,15 @@ func drawText(seed, size int) string {
 	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(data)
 	return base64.StdEncoding.EncodeToString(data)
 }
+
+func TestStatusNamesAClientThatSendsTheObsoleteHeader(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	require.NotContains(t, runInspection(t, cluster, "status"), "flowdedup-on-limit")
+	client := otlptest.Client{
+		Address: cluster.Nodes[1].OTLPGRPC, ContentType: otlptest.GRPC,
+		Headers: map[string]string{"Flowdedup-On-Limit": "reject"},
+	}
+	client.Send(t, "identity", nil).RequireStatus(t, codes.OK, http.StatusOK, "")
+	require.Regexp(t, `(?s)flowdedup-on-limit.*127\.0\.0\.1.*flowdedup agent`, runInspection(t, cluster, "status"))
+}

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -12,17 +11,9 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/node/localcluster"
-	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
-
-// storePaymentFlow stores a flow in which the operation "checkout" calls the service payment.
-func storePaymentFlow(c *simcluster.Cluster) {
-	c.WaitUntilSealed(c.SendSpans(buildChain(1,
-		harness.Span{Name: "whole"}, harness.Span{Name: "checkout"}, harness.Span{Service: "payment"})...))
-}
 
 // enableKeepAlives makes the client of c reuse its connections. It returns the function that closes them.
 func enableKeepAlives(c *simcluster.Cluster) (closeConnections func()) {
@@ -37,23 +28,6 @@ func retryLimitedRequest(t *testing.T, c *simcluster.Cluster, index int) {
 		require.Error(t, trySendSpans(t, c, index, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
 		time.Sleep(time.Second / 2)
 	}
-}
-
-func TestServiceBehindALimitedOneInAQueueHasItsCallersMarked(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		retryLimitedRequest(t, c, 1)
-		// The client moves to a node that has never seen payment, for longer than the marks of node 1 last.
-		for range 6 {
-			retryLimitedRequest(t, c, 2)
-		}
-		flows := readFlowsByName(c, c.SendSpans(
-			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
-			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
-		require.True(t, flows["checkout"].MayBePartial)
-		require.True(t, flows["unrelated"].IsNew)
-	})
 }
 
 func TestConnectionThatDeliversBetweenRefusalsMarksNoOtherService(t *testing.T) {
@@ -74,106 +48,6 @@ func TestConnectionThatDeliversBetweenRefusalsMarksNoOtherService(t *testing.T) 
 	})
 }
 
-func TestServiceThatFirstSendsToABlockedQueueHasItsCallersMarked(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		storePaymentFlow(c)
-		limitService(t, c, "batch")
-		// The span of payment waits behind these retries, and no connection has carried both services.
-		retryLimitedRequest(t, c, 1)
-		var failure error
-		if readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "checkout"}))["checkout"].IsNew {
-			failure = errors.New("the trace without the span of payment is announced as a new flow")
-		}
-		knownissues.ExpectFailure(t, failure)
-	})
-}
-
-// limitServiceOfSharedQueue sends payment and batch on one connection to the node at index 1, and limits batch.
-func limitServiceOfSharedQueue(t *testing.T, c *simcluster.Cluster) {
-	storePaymentFlow(c)
-	require.NoError(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(3), Service: "payment", Name: "a"}))
-	require.NoError(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(4), Service: "batch", Name: "b"}))
-	c.Client.HTTPClient.CloseIdleConnections()
-	limitService(t, c, "batch")
-}
-
-func TestMarksOfABlockedQueueLastForTheClientsBackoff(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		retryLimitedRequest(t, c, 1)
-		time.Sleep(44 * time.Second)
-		flows := readFlowsByName(c, c.SendSpans(
-			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
-			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
-		require.True(t, flows["checkout"].MayBePartial)
-		require.True(t, flows["unrelated"].IsNew)
-
-		time.Sleep(15 * time.Second)
-		later := harness.Span{Trace: harness.NewTraceID(7), Service: "payment", Name: "later"}
-		require.True(t, readFlowsByName(c, c.SendSpans(later))["later"].IsNew)
-	})
-}
-
-func TestQueueThatIsBlockedBeforeItsFirstRetryHasItsCallersMarked(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		// The span of payment waits behind this request, whose first retry follows the end of the window.
-		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
-		flows := readFlowsByName(c, c.SendSpans(
-			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
-			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
-		require.False(t, flows["checkout"].IsNew)
-		require.True(t, flows["checkout"].MayBePartial)
-		require.True(t, flows["unrelated"].IsNew)
-	})
-}
-
-func TestWindowThatClosesJustAfterTheFirstRefusalIsMarked(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"})
-		time.Sleep(1900 * time.Millisecond) // The window is 2 s.
-		// The span of payment waits behind this request.
-		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
-		require.False(t, readFlowsByName(c, arrival)["checkout"].IsNew)
-	})
-}
-
-func TestMarksOfALimitedServiceLastForTheBackoffOfItsOwnQueue(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		c.WaitUntilSealed(c.SendSpans(buildChain(1,
-			harness.Span{Name: "whole"}, harness.Span{Name: "checkout"}, harness.Span{Service: "batch"})...))
-		limitService(t, c, "batch")
-		// The node at index 1 has seen no other service on a connection with batch.
-		retryLimitedRequest(t, c, 1)
-		time.Sleep(44 * time.Second)
-		flows := readFlowsByName(c, c.SendSpans(
-			harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"},
-			harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
-		require.True(t, flows["checkout"].MayBePartial)
-		require.True(t, flows["unrelated"].IsNew)
-	})
-}
-
-func TestMarksEndWhenABlockedQueueResumes(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		c.WaitUntilSealed(c.SendSpans(buildChain(1,
-			harness.Span{Name: "whole"}, harness.Span{Name: "checkout"}, harness.Span{Service: "batch"})...))
-		limitService(t, c, "batch")
-		retryLimitedRequest(t, c, 0)
-		c.SendSpans(harness.Span{Trace: harness.NewTraceID(6), Name: "timely"})
-		time.Sleep(10 * time.Second)
-		flows := readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))
-		require.True(t, flows["checkout"].IsNew)
-	})
-}
-
 const (
 	collectorUserAgent = "OpenTelemetry Collector Contrib/0.120.0 (linux/amd64)"
 	sdkUserAgent       = "OTel-OTLP-Exporter-JavaScript/0.57.0"
@@ -183,8 +57,6 @@ const (
 type exporter struct {
 	t         *testing.T
 	userAgent string
-	// forwardedFor, unless empty, is the header X-Forwarded-For.
-	forwardedFor string
 	*http.Transport
 }
 
@@ -200,9 +72,7 @@ func (e exporter) sendSpan(service string) error {
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(span))
 	require.NoError(e.t, err)
 	_, err = localcluster.PostTraces(e.t.Context(), func(request *http.Request) (*http.Response, error) {
-		if request.Header.Set("User-Agent", e.userAgent); e.forwardedFor != "" {
-			request.Header.Set("X-Forwarded-For", e.forwardedFor)
-		}
+		request.Header.Set("User-Agent", e.userAgent)
 		return e.RoundTrip(request)
 	}, "b:4318", body)
 	return err
@@ -222,49 +92,6 @@ func requireOnlyCallerMarked(t *testing.T, c *simcluster.Cluster, caller string)
 		harness.Span{Trace: harness.NewTraceID(6), Name: "unrelated"}))
 	require.True(t, flows[caller].MayBePartial)
 	require.True(t, flows["unrelated"].IsNew)
-}
-
-func TestBlockedCollectorMarksFragmentsThatLackAServiceWhichItHasNeverSent(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		collector := newExporter(t, c, collectorUserAgent)
-		defer collector.CloseIdleConnections()
-		storePaymentFlow(c)
-		limitService(t, c, "batch")
-		require.Error(t, collector.sendSpan("batch"))
-		requireOnlyCallerMarked(t, c, "whole")
-		time.Sleep(time.Minute)
-		root := harness.Span{Trace: harness.NewTraceID(7), Name: "whole"}
-		require.True(t, readFlowsByName(c, c.SendSpans(root))["whole"].IsNew)
-	})
-}
-
-func TestFirstBackoffOfACollectorIsMarkedAfterTheLimitHasEnded(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		collector := newExporter(t, c, collectorUserAgent)
-		defer collector.CloseIdleConnections()
-		storePaymentFlow(c)
-		limitService(t, c, "batch")
-		require.NoError(t, collector.sendSpan("payment"))
-		require.Error(t, collector.sendSpan("batch"))
-		require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: "batch", Mode: "automatic"}))
-		time.Sleep(7 * time.Second)
-		requireOnlyCallerMarked(t, c, "checkout")
-	})
-}
-
-func TestMarksOfABlockedQueueOutlastItsNode(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		retryLimitedRequest(t, c, 1)
-		retryTime := time.Now().Add(44 * time.Second)
-		c.StopNode(1)
-		time.Sleep(time.Until(retryTime))
-		requireOnlyCallerMarked(t, c, "checkout")
-		time.Sleep(15 * time.Second)
-		later := harness.Span{Trace: harness.NewTraceID(7), Service: "payment", Name: "later"}
-		require.True(t, readFlowsByName(c, c.SendSpans(later))["later"].IsNew)
-	})
 }
 
 // isFlowNewNextToGateway reports whether an unrelated flow is announced while a client with userAgent retries a service
@@ -302,39 +129,6 @@ func TestBlockedSDKIsNotTakenForAGatewayOfManyServices(t *testing.T) {
 
 func TestIdleGatewayOfManyServicesHidesNoFlow(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		var failure error
-		if !isFlowNewNextToGateway(t, c, collectorUserAgent, false) {
-			failure = errors.New("the unrelated flow is marked, although the gateway is not blocked")
-		}
-		knownissues.ExpectFailure(t, failure)
-	})
-}
-
-// checkCallerIsNotNew returns an error if the caller of payment is announced when it arrives alone.
-func checkCallerIsNotNew(c *simcluster.Cluster) error {
-	if readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(5), Name: "checkout"}))["checkout"].IsNew {
-		return errors.New("the trace without the span of payment is announced as a new flow")
-	}
-	return nil
-}
-
-func TestMarksOfABlockedQueueLastForABackoffOfAMinute(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		retryLimitedRequest(t, c, 1)
-		time.Sleep(time.Minute)
-		knownissues.ExpectFailure(t, checkCallerIsNotNew(c))
-	})
-}
-
-func TestFirstBackoffOfAnUnknownClientIsMarkedAfterTheLimitHasEnded(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer enableKeepAlives(c)()
-		limitServiceOfSharedQueue(t, c)
-		require.Error(t, trySendSpans(t, c, 1, harness.Span{Trace: harness.NewTraceID(2), Service: "batch"}))
-		require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: "batch", Mode: "automatic"}))
-		time.Sleep(7 * time.Second)
-		knownissues.ExpectFailure(t, checkCallerIsNotNew(c))
+		require.True(t, isFlowNewNextToGateway(t, c, collectorUserAgent, false))
 	})
 }

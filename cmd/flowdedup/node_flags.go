@@ -35,7 +35,7 @@ type nodeFlags struct {
 	MaxBucketLinkedTraces positiveCount    `help:"Budget of a bucket for indirect members. Default: 2000000."`
 
 	MaxCommitDelay   time.Duration `help:"Time for which requests may accumulate before a commit. Default: 50ms."`
-	MaxConnectionAge time.Duration `help:"Time after which an OTLP client is asked to reconnect. Default: 3m."`
+	MaxConnectionAge time.Duration `help:"Time after which an OTLP/HTTP client is asked to reconnect. Default: 3m."`
 
 	ExportEndpoint string `placeholder:"URL" help:"Export stored traces over OTLP: grpc[s]:// or http[s]://HOST:PORT."`
 

@@ -39,12 +39,6 @@ const (
 	maxScanAttempts = 3
 )
 
-// clientState is the state of one connection of either protocol.
-type clientState struct {
-	admission admission.Client
-	queue     clientQueue
-}
-
 // export is a request that is admitted or waits for that. It ends with releaseMemory.
 type export struct {
 	receiver    *Receiver
@@ -60,10 +54,6 @@ type export struct {
 	payload []byte
 	encoded otlp.Payload
 
-	// prefersRejection is true if the client must not retry a request that has only limited services.
-	prefersRejection bool
-	clientQueue      *clientQueue
-	origin           requestOrigin
 	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
 	limitReason      string
@@ -101,9 +91,12 @@ func (r *Receiver) authorizeRequest(header grpcserver.Header) error {
 
 // admitExport decides on a request from its headers. If the result is waiting, resumeExport must follow
 // header.Caller.EndWait.
-func (r *Receiver) admitExport(client *clientState, header grpcserver.Header) (*export, error) {
+func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Header) (*export, error) {
 	if err := r.authorizeRequest(header); err != nil {
 		return nil, err
+	}
+	if header.HasOnLimit {
+		r.obsoleteClients.addClient(header.RemoteAddress)
 	}
 	compression, err := parseEncoding(header.Encoding)
 	if err != nil {
@@ -118,10 +111,8 @@ func (r *Receiver) admitExport(client *clientState, header grpcserver.Header) (*
 		return nil, err
 	}
 	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
-	e.prefersRejection, e.clientQueue = header.OnLimit == "reject", &client.queue
-	e.origin = requestOrigin{userAgent: header.UserAgent, address: header.RemoteAddress, isForwarded: header.IsForwarded}
 	e.arrivalDeadline, e.startedAt = model.Time(arrivalDeadline), memory.uploadStart
-	e.ticket = admission.Ticket{Client: &client.admission, Timeout: header.Timeout, Waiter: header.Caller}
+	e.ticket = admission.Ticket{Client: client, Timeout: header.Timeout, Waiter: header.Caller}
 	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
 		e.releaseMemory()
 		return nil, &requestError{refused, err}
@@ -142,10 +133,6 @@ func (e *export) resumeExport(refusal error) error {
 		return refusal
 	} else if refusal != nil {
 		return &requestError{refused, refusal}
-	}
-	// An exporter that is slowed down for long drops spans from its own queue, which tears traces as a refusal does.
-	if e.receiver.queue.IsOverloaded() {
-		e.receiver.config.RecordRefusal()
 	}
 	e.isWaiting = false
 	e.memory.beginUpload(e.interruptUpload)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
@@ -28,15 +29,13 @@ type grpcCall struct {
 
 func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 	err := grpcserver.Serve(ctx, listener, grpcserver.Config{
-		NewHandler:           r.newHandler,
-		DrawConnectionExpiry: r.drawConnectionExpiry,
-		AcceptEncoding:       supportedEncodings,
-		MaxConnections:       r.config.MaxConnections,
-		RecordExcess:         func() { r.recordExcessConnection(r.config.RecordRefusedConnection) },
-		HandshakeTimeout:     r.config.HandshakeTimeout,
-		TransferTimeout:      r.config.TransferTimeout,
-		IdleTimeout:          r.config.IdleTimeout,
-		ShutdownTimeout:      r.config.ShutdownTimeout + shutdownResponseTimeout,
+		NewHandler:       r.newHandler,
+		AcceptEncoding:   supportedEncodings,
+		MaxConnections:   r.config.MaxConnections,
+		RecordExcess:     r.recordExcessConnection,
+		HandshakeTimeout: r.config.HandshakeTimeout,
+		TransferTimeout:  r.config.TransferTimeout,
+		ShutdownTimeout:  r.config.ShutdownTimeout + shutdownResponseTimeout,
 	})
 	if err != nil {
 		return fmt.Errorf("serve OTLP/gRPC: %w", err)
@@ -47,7 +46,7 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 // grpcHandler implements grpcserver.Handler.
 type grpcHandler struct {
 	*Receiver
-	client clientState
+	client admission.Client
 }
 
 func (r *Receiver) newHandler() grpcserver.Handler { return &grpcHandler{Receiver: r} }
@@ -106,9 +105,9 @@ func (c *grpcCall) Abort() {
 	switch {
 	case c.hasFailed:
 	case c.isWaiting, c.declaredSize > 0 && len(c.payload) == c.declaredSize:
-		c.receiver.countFailure(abandoned)
+		c.receiver.counters.requests[abandoned].Add(1)
 	default:
-		c.receiver.countFailure(incomplete)
+		c.receiver.counters.requests[incomplete].Add(1)
 	}
 	c.releaseMemory()
 }

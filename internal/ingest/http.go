@@ -37,7 +37,7 @@ const (
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	table := connlimit.NewTable(r.config.MaxConnections)
-	table.RecordExcess = func() { r.recordExcessConnection(r.config.RecordRefusedRequest) }
+	table.RecordExcess = r.recordExcessConnection
 	server := &http.Server{
 		Handler:     r.newHTTPHandler(),
 		ConnContext: r.attachConnection,
@@ -111,8 +111,9 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	}
 	if failure.IsDenial() {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		// A client presents a renewed certificate only in a new handshake.
-		writer.Header().Set("Connection", "close")
+		if grpcserver.MayRenewCertificate(request.TLS, getConnection(request).connectedAt) {
+			writer.Header().Set("Connection", "close")
+		}
 	}
 	if isEviction(failure) {
 		writer.Header().Set("Connection", "close") // The interrupted read may have cancelled the connection's context.
@@ -144,14 +145,10 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 		return Acknowledgement{}, err
 	}
 	caller := &httpCaller{request: request, decision: make(chan error, 1)}
-	isForwarded := false
-	for name := range request.Header {
-		isForwarded = isForwarded || grpcserver.IsForwardingHeader(name)
-	}
 	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
-		OnLimit: request.Header.Get("Flowdedup-On-Limit"), UserAgent: request.UserAgent(), TLS: request.TLS, Caller: caller,
-		RemoteAddress: request.RemoteAddr, IsForwarded: isForwarded,
+		HasOnLimit: request.Header.Get("Flowdedup-On-Limit") != "", RemoteAddress: request.RemoteAddr,
+		TLS: request.TLS, Caller: caller,
 	})
 	if err != nil {
 		return Acknowledgement{}, err

@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/host"
 )
 
@@ -22,13 +24,16 @@ type httpConnection struct {
 	// socket is nil if the system cannot monitor the peer.
 	socket host.MonitoredConn
 	// The response to the first request after expiresAt closes the connection.
-	expiresAt time.Time
-	client    clientState
+	expiresAt   time.Time
+	connectedAt time.Time
+	client      admission.Client
 }
 
 // attachConnection is http.Server.ConnContext.
 func (r *Receiver) attachConnection(ctx context.Context, socket net.Conn) context.Context {
-	connection := &httpConnection{conn: socket, socket: host.GetMonitoredConn(socket), expiresAt: r.drawConnectionExpiry()}
+	connection := &httpConnection{conn: socket, socket: host.GetMonitoredConn(socket), connectedAt: time.Now()}
+	// The age is random, so that clients that connected together do not reconnect together.
+	connection.expiresAt = connection.connectedAt.Add(r.config.MaxConnectionAge - rand.N(r.config.MaxConnectionAge)/2)
 	if connection.socket != nil {
 		_ = connection.socket.SetPeerTimeout(peerTimeout) // It fails only on a closed connection.
 	}

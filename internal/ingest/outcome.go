@@ -106,19 +106,11 @@ func (r *Receiver) recordFailure(err error) *requestError {
 	default:
 		failure = &requestError{malformed, err}
 	}
-	// The other outcomes are the client's doing, and must not let one client keep all flows from being announced.
+	// The other outcomes are the client's doing, and must not let one client mark all records.
 	if _, isLimit := errors.AsType[limitError](failure.cause); !isLimit &&
 		(failure.outcome == refused || failure.outcome == unconfirmed) {
-		r.config.RecordRefusedRequest()
+		r.config.RecordRefusal()
 	}
-	r.countFailure(failure.outcome)
+	r.counters.requests[failure.outcome].Add(1)
 	return failure
-}
-
-// countFailure also reports a request that its client may have given up because of a pause of this process.
-func (r *Receiver) countFailure(result outcome) {
-	if result == abandoned || result == incomplete {
-		r.config.RecordAbandonedRequest()
-	}
-	r.counters.requests[result].Add(1)
 }

@@ -66,8 +66,8 @@ func (r *Receiver) serveDuringLease(ctx context.Context, grpcListener, httpListe
 }
 
 // recordExcessConnection counts a connection that a full port closes as a refused request, since it may carry spans.
-func (r *Receiver) recordExcessConnection(recordRefusal func()) {
-	recordRefusal()
+func (r *Receiver) recordExcessConnection() {
+	r.config.RecordRefusal()
 	r.lastExcessTime.Store(new(time.Now()))
 	r.counters.requests[refused].Add(1)
 	if minute := time.Now().Unix() / 60; r.fullPortLogMinute.Swap(minute) != minute {

@@ -16,7 +16,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -26,7 +25,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
@@ -90,19 +88,9 @@ type Config struct {
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
 	RecordRejection func(usage.Rejection)
-	// RecordBlockedQueue is the method of metadata.Service. FindRejections requires it and Window.
-	RecordBlockedQueue func(metadata.BlockedQueue)
-	Window             time.Duration
-	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans. All three may
-	// block briefly.
+	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans.
 	RecordRefusal func()
-	// RecordRefusedRequest, unless nil, replaces RecordRefusal for a request that its client retries.
-	RecordRefusedRequest func()
-	// RecordRefusedConnection, unless nil, replaces RecordRefusal for a connection that the full gRPC port closes.
-	RecordRefusedConnection func()
-	// RecordAbandonedRequest, unless nil, follows a request whose client has stopped waiting or sending.
-	RecordAbandonedRequest func()
-	CommitTracker          CommitTracker
+	CommitTracker CommitTracker
 	// Lease, unless nil, closes the listeners and their connections when it ends. Listen then opens them again.
 	Lease  Lease
 	Listen func() (grpcListener, httpListener net.Listener, err error)
@@ -115,10 +103,10 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// TransferTimeout bounds the transfer of a request or a response. The default is 30 s.
 	TransferTimeout time.Duration
-	// IdleTimeout closes a connection without requests, and bounds HTTP request headers. The default is 5 minutes.
+	// IdleTimeout closes an HTTP connection without requests, and bounds request headers. The default is 5 minutes.
 	IdleTimeout time.Duration
-	// MaxConnectionAge is the time after which a client is asked to connect again, so that new nodes get clients.
-	// The default is 3 minutes.
+	// MaxConnectionAge is the time after which an HTTP client is asked to connect again, so that new nodes get
+	// clients. The default is 3 minutes.
 	MaxConnectionAge time.Duration
 	// ShutdownTimeout is the time that requests get to finish after the context of Run ends. The default is 5 s.
 	ShutdownTimeout time.Duration
@@ -138,11 +126,11 @@ type Receiver struct {
 	// lastExcessTime, unless nil, is when a full port last closed a connection.
 	lastExcessTime atomic.Pointer[time.Time]
 
-	config       Config
-	scanner      otlp.Scanner
-	budget       memoryBudget
-	queue        *admission.Queue
-	sharedQueues sharedQueues
+	config          Config
+	scanner         otlp.Scanner
+	budget          memoryBudget
+	queue           *admission.Queue
+	obsoleteClients obsoleteClients
 	// batches pools *summary.Batch.
 	batches  sync.Pool
 	counters counters
@@ -160,27 +148,12 @@ func New(config Config) *Receiver {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 5*time.Minute)
 	config.MaxConnectionAge = cmp.Or(config.MaxConnectionAge, 3*time.Minute)
 	config.ShutdownTimeout = cmp.Or(config.ShutdownTimeout, 5*time.Second)
-	if config.RecordAbandonedRequest == nil {
-		config.RecordAbandonedRequest = func() {}
-	}
 	if config.RecordRefusal == nil {
 		config.RecordRefusal = func() {}
-	}
-	if config.RecordRefusedRequest == nil {
-		config.RecordRefusedRequest = config.RecordRefusal
-	}
-	if config.RecordRefusedConnection == nil {
-		config.RecordRefusedConnection = config.RecordRefusal
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
 	receiver.scanner.AllowsSharedContexts = config.AllowsSharedContexts
-	receiver.sharedQueues.window, receiver.sharedQueues.tracker = config.Window, config.CommitTracker
-	receiver.sharedQueues.recordBlockedQueue = func(queue metadata.BlockedQueue) {
-		if receiver.appendContext.Err() == nil {
-			config.RecordBlockedQueue(queue)
-		}
-	}
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)
@@ -196,11 +169,6 @@ func (r *Receiver) getLoad() admission.Load {
 
 // IsOverloaded is admission.Queue.IsOverloaded.
 func (r *Receiver) IsOverloaded() bool { return r.queue.IsOverloaded() }
-
-// drawConnectionExpiry is random, so that clients that connected together do not reconnect together.
-func (r *Receiver) drawConnectionExpiry() time.Time {
-	return time.Now().Add(r.config.MaxConnectionAge - rand.N(r.config.MaxConnectionAge)/2)
-}
 
 // Run serves both listeners until ctx ends. It then finishes the requests in progress, for at most ShutdownTimeout,
 // so stop the Appender only after it returns.

@@ -275,20 +275,6 @@ func TestEveryFailureOfAnAppendIsRecordedAsRefusal(t *testing.T) {
 	}
 }
 
-func TestOnlyAbandonedAndIncompleteRequestsAreReportedAsAbandoned(t *testing.T) {
-	var abandonedCount atomic.Int64
-	f := startFixture(t, otlptest.Protobuf, Config{RecordAbandonedRequest: func() { abandonedCount.Add(1) }}, nil)
-	f.sendAndSave(t, "identity", encodeRequest(0))
-	f.client.Send(t, "identity", []byte{0xff}).RequireStatus(t, codes.InvalidArgument, 400, "")
-	require.Zero(t, abandonedCount.Load())
-	require.Equal(t, abandoned, f.recordFailure(errAbandoned).outcome)
-	require.EqualValues(t, 1, abandonedCount.Load())
-	call, err := f.newHandler().StartCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}})
-	require.NoError(t, err)
-	call.Abort()
-	require.EqualValues(t, 2, abandonedCount.Load())
-}
-
 func TestStaleRulesCauseAnotherScan(t *testing.T) {
 	runForEachProtocol(t, Config{}, func(t *testing.T, f *fixture) {
 		f.ruleChangeCount.Store(1)
@@ -463,7 +449,7 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	receiver := New(Config{GetLoad: func() admission.Load { return admission.Load{} }})
-	export, err := receiver.admitExport(new(clientState), grpcserver.Header{})
+	export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))
@@ -479,7 +465,7 @@ func TestRefusalForLackOfMemoryIsAnOverload(t *testing.T) {
 	var refusal error
 	for refusal == nil {
 		require.False(t, receiver.IsOverloaded())
-		export, err := receiver.admitExport(new(clientState), grpcserver.Header{})
+		export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
 		require.NoError(t, err)
 		refusal = export.appendPayload(make([]byte, 1<<20))
 		export.memory.endUpload()
@@ -490,7 +476,6 @@ func TestRefusalForLackOfMemoryIsAnOverload(t *testing.T) {
 	require.False(t, receiver.IsOverloaded())
 }
 
-// An overloaded node marks records as possibly partial for each request that has waited.
 func TestInvalidRequestDuringAShortWaitIsNoOverload(t *testing.T) {
 	receiver := New(Config{
 		GetLoad: func() admission.Load { return admission.Load{IsMemoryFull: true} },

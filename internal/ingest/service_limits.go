@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 )
@@ -15,9 +14,7 @@ type limitError string
 func (e limitError) Error() string { return string(e) }
 
 // applyServiceLimits measures a scanned request, once. If limits reject some of its services, it makes the others the
-// payload and reports that the caller must scan it again. If they reject all, it refuses the request, unless the client
-// prefers a rejection: in a queue that services share, the retries would block all of them. A backlog is refused
-// nevertheless, because it ends.
+// payload and reports that the caller must scan it again. If they reject all, it refuses the request.
 func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result otlp.ScanResult) (bool, error) {
 	findRejections := e.receiver.config.FindRejections
 	if e.isMeasured || findRejections == nil || batch.SpanCount == 0 {
@@ -25,11 +22,12 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	}
 	e.isMeasured = true
 	rejection := findRejections(request, batch)
-	if e.recordLimitEffects(request, batch, rejection); len(rejection.Services) == 0 {
+	if len(rejection.Services) == 0 {
 		return false, nil
 	}
+	e.receiver.config.RecordRejection(rejection)
 	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
-	if e.isRefused(rejection) {
+	if !rejection.HasOthers {
 		return false, &requestError{refused, limitError(e.limitReason)}
 	}
 	remainder, err := e.memory.Allocate(len(request))
@@ -45,26 +43,6 @@ func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result
 	e.memory.Free(e.payload)
 	e.payload, e.compression = remainder, otlp.None
 	return true, nil
-}
-
-// isRefused reports whether the client must retry the request.
-func (e *export) isRefused(rejection usage.Rejection) bool {
-	return !rejection.HasOthers && (!e.prefersRejection || rejection.HasBacklog)
-}
-
-// recordLimitEffects records the spans that rejection excludes, and those that it delays in the client's queue.
-func (e *export) recordLimitEffects(request []byte, batch *summary.Batch, rejection usage.Rejection) {
-	config, queues := &e.receiver.config, &e.receiver.sharedQueues
-	if len(rejection.Services) > 0 {
-		config.RecordRejection(rejection)
-	}
-	if e.prefersRejection && !e.isRefused(rejection) && (!rejection.HasOthers || !e.clientQueue.hasRefusal()) {
-		return
-	}
-	scanned := scannedRequest{request, batch, rejection, e.origin}
-	if blocked, isBlocked := queues.recordRequest(e.clientQueue, scanned, config.GetTime()); isBlocked {
-		config.RecordBlockedQueue(blocked)
-	}
 }
 
 // addLimitedSpans returns the result of the last scan, with the spans that applyServiceLimits has removed.

@@ -60,7 +60,7 @@ func TestStalledUploadsYieldTheirMemory(t *testing.T) {
 		require.Eventually(t, func() bool { return f.GetStatus().InFlightBytes >= bufferSize }, time.Minute, time.Millisecond)
 		// These uploads need no sockets, so they fill the budget before any of them is slow.
 		for f.GetStatus().InFlightBytes+requestOverhead <= f.budget.getAdmissionLimit() {
-			stalled, err := f.admitExport(new(clientState), grpcserver.Header{Caller: waitingCaller{}})
+			stalled, err := f.admitExport(new(admission.Client), grpcserver.Header{Caller: waitingCaller{}})
 			require.NoError(t, err)
 			defer stalled.releaseMemory()
 			require.NoError(t, stalled.appendPayload(make([]byte, bufferSize)))
@@ -83,7 +83,7 @@ func TestEvictionOfAProgressingUploadIsRecordedAsRefusal(t *testing.T) {
 		})
 		var uploads []*export
 		admitUpload := func() {
-			upload, err := receiver.admitExport(new(clientState), grpcserver.Header{Caller: waitingCaller{}})
+			upload, err := receiver.admitExport(new(admission.Client), grpcserver.Header{Caller: waitingCaller{}})
 			require.NoError(t, err)
 			require.NoError(t, upload.appendPayload([]byte{0}))
 			uploads = append(uploads, upload)
@@ -192,23 +192,14 @@ func TestPortKeepsAConnectionLimitOfHalfOfTheDescriptors(t *testing.T) {
 	knownissues.ExpectFailure(t, failure)
 }
 
-func TestFullPortRecordsARefusal(t *testing.T) {
+func TestFullPortIsReportedAndRecordsARefusal(t *testing.T) {
 	for _, contentType := range []string{otlptest.GRPC, otlptest.Protobuf} {
 		var refusalCount atomic.Int64
 		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusal: func() { refusalCount.Add(1) }}
-		startFixture(t, contentType, config, nil).openIdleConnections(t, net.IPv4(127, 0, 0, 1), 9)
-		require.EqualValues(t, 1, refusalCount.Load(), contentType)
-	}
-}
-
-func TestFullPortIsReportedAndOnlyGRPCRecordsABackoff(t *testing.T) {
-	for contentType, expectedCount := range map[string]int64{otlptest.GRPC: 1, otlptest.Protobuf: 0} {
-		var count atomic.Int64
-		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusedConnection: func() { count.Add(1) }}
 		f := startFixture(t, contentType, config, nil)
 		require.False(t, f.HasFullPort())
 		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), 9)
 		require.True(t, f.HasFullPort())
-		require.Equal(t, expectedCount, count.Load(), contentType)
+		require.EqualValues(t, 1, refusalCount.Load(), contentType)
 	}
 }

@@ -20,6 +20,7 @@ func listNotices(cluster *metadata.ClusterStatus, state *metadata.State) []api.P
 		})
 	}
 	notices = append(notices, listExpiryNotices(cluster, state)...)
+	notices = append(notices, listObsoleteClientNotices(cluster)...)
 	var conflicts []metadata.OptionConflict
 	nodes := map[metadata.OptionConflict][]string{}
 	for _, node := range cluster.Nodes {

@@ -51,6 +51,8 @@ type NodeStatus struct {
 	Export *ExportStatus `cbor:",omitempty"`
 	// HasFullPort is true if an OTLP port has recently closed a connection because of its connection limit.
 	HasFullPort bool `cbor:",omitempty"`
+	// ObsoleteClients lists some hosts that have recently sent the header flowdedup-on-limit.
+	ObsoleteClients []string `cbor:",omitempty"`
 	// HasClosedPorts is true between two leases, once the last request has ended.
 	HasClosedPorts bool `cbor:",omitempty"`
 	// Refusals lists the node's refusals that State.Refusals lacks.

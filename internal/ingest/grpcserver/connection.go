@@ -53,29 +53,23 @@ type connection struct {
 	handler Handler
 	// remoteAddress is Header.RemoteAddress.
 	remoteAddress string
-	// requests are the streams whose messages are still arriving, or wait for admission or a probe, oldest first.
+	// requests are the streams whose messages are still arriving, or wait for admission, oldest first.
 	requests     []*request
-	probe        livenessProbe
 	lastStreamID uint32
 	// consumedWindow is the part of the connection's window that is not granted again yet.
 	consumedWindow uint32
 	statuses       *statusEncoder
 	// windowClosedAt is zero while new streams have a window.
 	windowClosedAt time.Time
-	// expiresAt is zero once the client has been told that the connection ends.
-	expiresAt    time.Time
-	idleDeadline time.Time
-	// isIdle is true once idleDeadline has passed. Only the writer closes the connection after that.
-	isIdle      bool
-	hasSettings bool
+	connectedAt    time.Time
+	hasSettings    bool
 }
 
 func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
 	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
 	c.remoteAddress = c.socket.RemoteAddr().String()
 	c.handler, c.lock = config.NewHandler(), make(chan struct{}, 1)
-	c.idleDeadline = time.Now().Add(config.HandshakeTimeout)
-	c.probe.sentAt, c.expiresAt = time.Now(), config.DrawConnectionExpiry()
+	c.connectedAt = time.Now()
 	c.input.readSocket = c.readSocket
 	c.framer = http2.NewFramer(nil, &c.input)
 	c.framer.SetMaxReadFrameSize(maxFrameSize)
@@ -111,7 +105,7 @@ func (c *connection) run(ctx context.Context) {
 
 func (c *connection) readPreface(ctx context.Context) error {
 	if socket, ok := c.socket.(*tls.Conn); ok {
-		if err := errors.Join(socket.SetDeadline(c.idleDeadline), socket.HandshakeContext(ctx)); err != nil {
+		if err := errors.Join(socket.SetDeadline(c.getReadDeadline()), socket.HandshakeContext(ctx)); err != nil {
 			return err
 		}
 		c.tls = new(socket.ConnectionState())
@@ -135,23 +129,22 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 		case count > 0 || !c.hasSettings || deadline.IsZero() || !os.IsTimeout(err):
 			return count, err
 		case !deadline.Equal(c.getReadDeadline()): // The oldest request has ended meanwhile.
-		case len(c.requests) > 0:
+		default:
 			c.failRequest(c.requests[0], status.Errorf(codes.Unavailable,
 				"the request did not arrive within the timeout of %s", c.config.TransferTimeout))
-		default:
-			c.isIdle = true
-			c.writer.drainStreams(c.config.IdleTimeout)
 		}
 	}
 }
 
+// getReadDeadline returns zero for an idle connection, which TCP keepalive ends if its client is gone.
 func (c *connection) getReadDeadline() time.Time {
-	if len(c.requests) > 0 {
+	switch {
+	case !c.hasSettings:
+		return c.connectedAt.Add(c.config.HandshakeTimeout)
+	case len(c.requests) > 0:
 		return c.requests[0].startedAt.Add(c.config.TransferTimeout)
-	} else if c.isIdle {
-		return time.Time{}
 	}
-	return c.idleDeadline
+	return time.Time{}
 }
 
 // transferData writes the queued frames and reads the socket once, without lock.
@@ -203,8 +196,6 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !frame.IsAck() {
 			c.writer.acknowledgePing(frame.Data)
-		} else if string(frame.Data[:]) == livenessPayload {
-			c.confirmProbe()
 		}
 	}
 	return nil
@@ -213,14 +204,9 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 // handleSettings needs only the window size: responses use no dynamic HPACK table and frames of the default size.
 func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
-		if c.probe.confirmedAt.IsZero() {
-			c.confirmProbe()
-		}
 		return nil
 	}
-	if !c.hasSettings {
-		c.hasSettings, c.idleDeadline = true, time.Now().Add(c.config.IdleTimeout)
-	}
+	c.hasSettings = true
 	windowSize := int64(-1)
 	err := frame.ForeachSetting(func(setting http2.Setting) error {
 		if setting.ID == http2.SettingInitialWindowSize {

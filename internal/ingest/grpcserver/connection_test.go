@@ -82,7 +82,9 @@ func TestCancelledStreamGetsNoResponse(t *testing.T) {
 		client.writeRequest(3, echoMethod, framedMessage[:6], false)
 		require.NoError(t, client.WriteRSTStream(1, http2.ErrCodeCancel))
 		require.NoError(t, client.WriteRSTStream(3, http2.ErrCodeCancel))
-		client.requireFrames("GOAWAY NO_ERROR", "EOF") // the idle timeout
+		time.Sleep(time.Minute)
+		client.writeRequest(5, echoMethod, framedMessage, true)
+		client.requireEcho()
 	})
 }
 
@@ -95,7 +97,6 @@ func TestRequestThatStallsWithinAFrameTimesOut(t *testing.T) {
 		_, err = io.WriteString(client.socket, framedMessage[6:])
 		require.NoError(t, err)
 		client.writeRequest(3, echoMethod, framedMessage, true)
-		client.answerProbe()
 		client.requireEcho()
 	})
 }
@@ -114,6 +115,26 @@ func TestOnlyBandwidthProbesAreAcknowledgedLate(t *testing.T) {
 		require.NoError(t, client.WritePing(false, [8]byte([]byte(bandwidthProbePayload))))
 		require.NoError(t, client.WritePing(false, [8]byte([]byte("12345678"))))
 		client.requireFrames("PING 12345678", "PING "+bandwidthProbePayload)
+	})
+}
+
+func TestEachBandwidthProbeIsAcknowledged(t *testing.T) {
+	runWithClient(t, func(t *testing.T, client *frameClient) {
+		for range 2 {
+			require.NoError(t, client.WritePing(false, [8]byte([]byte(bandwidthProbePayload))))
+		}
+		client.requireFrames("PING "+bandwidthProbePayload, "PING "+bandwidthProbePayload)
+	})
+}
+
+// The client answers no frame, like a process that is frozen after each request.
+func TestOldOrIdleConnectionGetsNoPingAndNoGoAway(t *testing.T) {
+	runWithClient(t, func(_ *testing.T, client *frameClient) {
+		for index, idleTime := range []time.Duration{0, 12 * time.Second, 4 * time.Minute, 24 * time.Hour} {
+			time.Sleep(idleTime)
+			client.writeRequest(uint32(1+2*index), echoMethod, framedMessage, true)
+			client.requireEcho()
+		}
 	})
 }
 
@@ -153,7 +174,6 @@ func TestRefusalClosesTheWindowOfNewStreamsForAPeriod(t *testing.T) {
 		time.Sleep(closedWindowPeriod)
 		client.writeRequest(7, echoMethod, framedMessage, true)
 		client.requireFrames("SETTINGS")
-		client.answerProbe()
 		client.requireEcho()
 		client.writeRequest(9, echoMethod, framedMessage, true)
 		client.requireEcho()
@@ -183,7 +203,6 @@ func TestWaitingCallGetsItsWindowOrARefusal(t *testing.T) {
 		time.Sleep(time.Minute) // The transfer timeout of the refused call must not end the connection.
 		client.writeRequest(7, echoMethod, framedMessage, true)
 		client.requireFrames("SETTINGS")
-		client.answerProbe()
 		client.requireEcho()
 	})
 }

@@ -19,7 +19,7 @@ import (
 // prefixSize is the size of a gRPC message's compression flag and length.
 const prefixSize = 5
 
-// request is a stream whose message is still arriving, or waits for admission or a probe.
+// request is a stream whose message is still arriving, or waits for admission.
 type request struct {
 	// These fields are constant once the call has started. timeout is the grpc-timeout header, or 0.
 	streamID   uint32
@@ -50,21 +50,19 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	now := time.Now()
-	c.lastStreamID, c.idleDeadline = streamID, now.Add(c.config.IdleTimeout)
+	c.lastStreamID = streamID
 	if !c.writer.openStream(streamID) {
 		return nil
-	}
-	if !c.expiresAt.IsZero() && now.After(c.expiresAt) && !losesCallsOnGoAway(frame) {
-		c.announceGoAway()
 	}
 	request := &request{streamID: streamID, connection: c, startedAt: now}
 	var err error
 	if request.call, err = c.startCall(frame, request); err != nil {
-		if denial, ok := errors.AsType[DenialError](err); ok && denial.IsDenial() && !c.expiresAt.IsZero() {
-			c.announceGoAway()
-		}
 		c.writer.queueError(streamID, c.statuses.encodeError(err), frame.StreamEnded())
 		c.closeStreamWindows(now)
+		denial, mayBeDenial := errors.AsType[DenialError](err)
+		if mayBeDenial && denial.IsDenial() && MayRenewCertificate(c.tls, c.connectedAt) {
+			c.writer.drainStreams(c.config.TransferTimeout)
+		}
 		return nil
 	}
 	if request.call.IsWaiting() {
@@ -73,18 +71,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		c.openStreamWindow(streamID, now)
 	}
 	c.requests = append(c.requests, request)
-	c.renewConfirmation(request)
 	return nil
-}
-
-// IsForwardingHeader reports whether name, in any letter case, is that of a header which proxies add.
-func IsForwardingHeader(name string) bool {
-	for _, known := range [...]string{"forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"} {
-		if strings.EqualFold(name, known) {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) (Call, error) {
@@ -101,13 +88,9 @@ func (c *connection) startCall(frame *http2.MetaHeadersFrame, request *request) 
 		case "grpc-timeout":
 			request.timeout = parseTimeout(field.Value)
 		case "flowdedup-on-limit":
-			header.OnLimit = field.Value
-		case "user-agent":
-			header.UserAgent = field.Value
+			header.HasOnLimit = true
 		case "authorization":
 			header.Authorization = field.Value
-		default:
-			header.IsForwarded = header.IsForwarded || IsForwardingHeader(field.Name)
 		}
 	}
 	switch {
@@ -211,7 +194,9 @@ func (c *connection) finishRequest(request *request) {
 		return
 	}
 	request.isComplete = true
-	c.dispatchIfConfirmed(request)
+	if !request.call.IsWaiting() {
+		c.dispatchRequest(request)
+	}
 }
 
 func (c *connection) dispatchRequest(request *request) {

@@ -8,6 +8,9 @@
 // never waits for a Call's result, and the Handler alone bounds message memory. Flow-control windows are granted at
 // once, except under overload. A complete message is handled on another goroutine, which writes the whole response
 // in one system call.
+//
+// The server sends no PING, and never ends a healthy connection. A frozen client cannot answer a PING, and the Python
+// and JavaScript exporters drop spans after a GOAWAY (journal/long-lived-connections.md).
 package grpcserver
 
 import (
@@ -31,13 +34,10 @@ type Header struct {
 	// Encoding is the grpc-encoding header.
 	Encoding      string
 	Authorization string
-	// OnLimit is the flowdedup-on-limit header.
-	OnLimit   string
-	UserAgent string
+	// HasOnLimit is true if the request has the obsolete header flowdedup-on-limit.
+	HasOnLimit bool
 	// RemoteAddress is "host:port".
 	RemoteAddress string
-	// IsForwarded is true if IsForwardingHeader is for any header.
-	IsForwarded bool
 	// ArrivalDeadline is the header agentapi.DeadlineHeader.
 	ArrivalDeadline string
 	// Timeout is the grpc-timeout header, or 0.
@@ -67,9 +67,17 @@ type Handler interface {
 // DenialError is an optional interface of an error from StartCall.
 type DenialError interface {
 	error
-	// IsDenial reports whether the credential was refused. The client is then asked to reconnect, because it presents a
-	// renewed certificate only in a new handshake.
+	// IsDenial reports whether the credential was refused. The connection then ends if MayRenewCertificate is true.
 	IsDenial() bool
+}
+
+// minHandshakeInterval bounds the rate of handshakes of a client whose requests are all denied.
+const minHandshakeInterval = 30 * time.Second
+
+// MayRenewCertificate reports whether a denied client should connect again, because it presents a renewed certificate
+// only in a new handshake. state is nil without TLS.
+func MayRenewCertificate(state *tls.ConnectionState, connectedAt time.Time) bool {
+	return state != nil && time.Since(connectedAt) > minHandshakeInterval
 }
 
 // Call receives one request message. The server ends it with exactly one of Finish and Abort.
@@ -83,8 +91,7 @@ type Call interface {
 	BeginMessage(size int, isCompressed bool) error
 	// AppendData copies the next bytes of the message. It must not block.
 	AppendData(data []byte) error
-	// EndMessage follows the last byte, once the server knows that the message is not older than its timeout. The
-	// connection is not read meanwhile, so it may wait only for CPU time.
+	// EndMessage follows the last byte. The connection is not read meanwhile, so it may wait only for CPU time.
 	EndMessage()
 	// Finish follows EndMessage, on a new goroutine. Cancellation by the client does not interrupt it.
 	Finish() (Response, error)
@@ -103,8 +110,6 @@ type Response struct {
 type Config struct {
 	// NewHandler is called for each connection.
 	NewHandler func() Handler
-	// DrawConnectionExpiry returns the time after which a request ends a new connection gracefully.
-	DrawConnectionExpiry func() time.Time
 	// AcceptEncoding is the value of the grpc-accept-encoding header.
 	AcceptEncoding string
 	// MaxConnections is the size of the connlimit.Table.
@@ -115,8 +120,6 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// TransferTimeout bounds the time from a request's headers to its last byte, and each write.
 	TransferTimeout time.Duration
-	// IdleTimeout bounds the time between the starts of two requests on a connection.
-	IdleTimeout time.Duration
 	// ShutdownTimeout is the time that calls get to finish after the context of Serve ends.
 	ShutdownTimeout time.Duration
 }

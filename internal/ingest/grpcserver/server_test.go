@@ -31,7 +31,6 @@ const (
 	slowEchoMethod    = "/test/SlowEcho"
 	waitingEchoMethod = "/test/WaitingEcho"
 	refusalMessage    = "100% naïve\nrefusal"
-	maxConnectionAge  = 3 * time.Minute
 	framedMessage     = "\x00\x00\x00\x00\x03abc"
 )
 
@@ -45,22 +44,7 @@ type echoServer struct {
 	openCalls, finishedCalls atomic.Int64
 }
 
-const deniedMethod = "/test.Service/Denied"
-
-// forwardingMethod fails with the value of Header.IsForwarded.
-const forwardingMethod = "/test.Service/Forwarding"
-
-type denialError struct{ error }
-
-func (denialError) IsDenial() bool { return true }
-
 func (s *echoServer) StartCall(header Header) (Call, error) {
-	if header.Method == deniedMethod {
-		return nil, denialError{status.Error(codes.Unavailable, "denied")}
-	}
-	if header.Method == forwardingMethod {
-		return nil, status.Errorf(codes.Unavailable, "IsForwarded=%t", header.IsForwarded)
-	}
 	if !strings.HasSuffix(header.Method, "Echo") {
 		return nil, status.Error(codes.Unavailable, refusalMessage)
 	}
@@ -113,9 +97,8 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 		server := &echoServer{listener: simhost.NewLoopback(), cancel: cancel, waitingCallers: make(chan Caller, 3)}
 		config := Config{
 			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
-			IdleTimeout: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
-			DrawConnectionExpiry: func() time.Time { return time.Now().Add(maxConnectionAge) },
-			NewHandler:           func() Handler { return server },
+			ShutdownTimeout: 5 * time.Second,
+			NewHandler:      func() Handler { return server },
 		}
 		done := make(chan error)
 		go func() { done <- Serve(ctx, server.listener, config) }()
@@ -134,18 +117,6 @@ func (s *echoServer) newGRPCClient(t *testing.T) *grpc.ClientConn {
 		}))
 	require.NoError(t, err)
 	return client
-}
-
-func TestForwardingHeaderIsReported(t *testing.T) {
-	runWithServer(t, func(t *testing.T, server *echoServer) {
-		client := server.newGRPCClient(t)
-		defer client.Close()
-		for name, expected := range map[string]string{"x-forwarded-proto": "true", "x-tenant": "false"} {
-			ctx := metadata.AppendToOutgoingContext(t.Context(), name, "value")
-			err := client.Invoke(ctx, forwardingMethod, wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
-			require.ErrorContains(t, err, "IsForwarded="+expected)
-		}
-	})
 }
 
 func TestConcurrentCallsFromGRPCClient(t *testing.T) {
@@ -202,6 +173,7 @@ func FuzzConnection(f *testing.F) {
 			client := connectClient(t, server)
 			client.writeHeaders(1, echoMethod, grpcContentType)
 			_, _ = client.socket.Write(frames) // the server may close the connection first
+			time.AfterFunc(time.Minute, server.cancel)
 			_, _ = io.Copy(io.Discard, client.socket)
 		})
 	})
@@ -212,8 +184,8 @@ type frameClient struct {
 	*http2.Framer
 	t      *testing.T
 	socket net.Conn
-	// timeout and userAgent are the grpc-timeout and user-agent headers of the next requests.
-	timeout, userAgent string
+	// timeout is the grpc-timeout header of the next requests.
+	timeout string
 }
 
 func connectClient(t *testing.T, server *echoServer, settings ...http2.Setting) *frameClient {
@@ -233,7 +205,6 @@ func (c *frameClient) writeHeaders(streamID uint32, method, contentType string) 
 	encoder := hpack.NewEncoder(&block)
 	for _, field := range [][2]string{
 		{":method", "POST"}, {":path", method}, {"content-type", contentType}, {"grpc-timeout", c.timeout},
-		{"user-agent", c.userAgent},
 	} {
 		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}

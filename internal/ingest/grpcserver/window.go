@@ -59,7 +59,7 @@ func (c *connection) resumeRequest(request *request, refusal error) {
 	if err := request.call.Resume(refusal); err != nil {
 		c.failRequest(request, err)
 	} else if request.isComplete {
-		c.dispatchIfConfirmed(request)
+		c.dispatchRequest(request)
 	} else {
 		c.openStreamWindow(request.streamID, time.Now())
 	}

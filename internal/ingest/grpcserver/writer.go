@@ -44,8 +44,6 @@ type responseWriter struct {
 	framer         *http2.Framer
 	queue, spare   frameQueue
 	hasSentHeaders bool
-	// A queue of deferredSize bytes is sent only with a further frame.
-	deferredSize int
 
 	// streams are the open streams.
 	streams             map[uint32]responseStream
@@ -87,9 +85,9 @@ func (w *responseWriter) queueFrame(writeFrame func(*http2.Framer) error) {
 func (w *responseWriter) flushFrames() {
 	w.mutex.Lock()
 	hasFailed := w.isFlushing && len(w.queue) > maxQueuedBytes
-	for len(w.queue) > w.deferredSize && !w.isFlushing && !hasFailed {
+	for len(w.queue) > 0 && !w.isFlushing && !hasFailed {
 		frames := w.queue
-		w.queue, w.spare, w.isFlushing, w.deferredSize = w.spare, nil, true, 0
+		w.queue, w.spare, w.isFlushing = w.spare, nil, true
 		w.mutex.Unlock()
 		_ = w.socket.SetWriteDeadline(time.Now().Add(w.config.TransferTimeout))
 		_, err := w.socket.Write(frames)
@@ -105,21 +103,6 @@ func (w *responseWriter) flushFrames() {
 	}
 }
 
-// queueDeferredPing requires a payload of 8 bytes. The PING is sent with the next frame, or after endDeferral.
-func (w *responseWriter) queueDeferredPing(payload string) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	previousSize := len(w.queue)
-	_ = w.framer.WritePing(false, [8]byte([]byte(payload)))
-	w.deferredSize = len(w.queue) - previousSize
-}
-
-func (w *responseWriter) endDeferral() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.deferredSize = 0
-}
-
 func (w *responseWriter) acknowledgePing(payload [8]byte) {
 	writeAcknowledgement := func(f *http2.Framer) error { return f.WritePing(true, payload) }
 	w.mutex.Lock()
@@ -128,7 +111,10 @@ func (w *responseWriter) acknowledgePing(payload [8]byte) {
 	case string(payload[:]) != bandwidthProbePayload || w.isClosed:
 		_ = writeAcknowledgement(w.framer)
 	case w.probeTimer != nil:
-		w.probeTimer.Reset(bandwidthProbeDelay)
+		isPreviousPending := w.probeTimer.Reset(bandwidthProbeDelay)
+		if isPreviousPending { // RFC 9113, section 6.7, requires an acknowledgement for each PING.
+			_ = writeAcknowledgement(w.framer)
+		}
 	default:
 		w.probeTimer = time.AfterFunc(bandwidthProbeDelay, func() {
 			w.queueFrame(writeAcknowledgement)

@@ -39,6 +39,8 @@ type Client struct {
 	ContentType   string
 	Authorization string
 	TLS           *tls.Config
+	// Headers has further request headers.
+	Headers map[string]string
 }
 
 // Response is a response of any protocol.
@@ -120,6 +122,9 @@ func (c Client) postPayload(ctx context.Context, encoding string, payload []byte
 	}
 	request.Header = http.Header{
 		"Content-Type": {c.ContentType}, encodingHeader: {encoding}, "Authorization": {c.Authorization},
+	}
+	for name, value := range c.Headers {
+		request.Header.Set(name, value)
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
