@@ -61,7 +61,7 @@ func TestLinkToStoredTraceAfterLookback(t *testing.T) {
 	require.Equal(t, []int{2}, g.requireWholeGroup(5, 4, 5).unresolved, "trace 2 is beyond the reach of trace 5")
 }
 
-func TestLinkMeansNearestWindow(t *testing.T) {
+func TestLinkMeansBothAdjacentWindows(t *testing.T) {
 	t.Parallel()
 	const target = 0
 	g := startLinkGraph(t, harness.Options{})
@@ -82,14 +82,15 @@ func TestLinkMeansNearestWindow(t *testing.T) {
 	laterMembers := g.readGroup(target).members
 	for _, source := range sources {
 		age, delay := g.arrivals[g.getID(source)].Sub(earlier), later.Sub(g.arrivals[g.getID(source)])
-		if min(age, delay) > g.Lookback {
-			continue // A busy machine has delayed the requests, and neither window is within reach.
+		meansEarlier, meansLater := delay > 0, delay <= g.Lookback
+		traces := string(g.readGroup(source).Traces)
+		for _, further := range g.readGroup(source).FurtherWindows {
+			traces += string(further.Traces)
 		}
-		meansEarlier, traces := age <= delay, string(g.readGroup(source).Traces)
 		require.Equal(t, meansEarlier, slices.Contains(earlierMembers, source), "age %s, delay %s", age, delay)
 		require.Equal(t, meansEarlier && age <= g.Lookback, strings.Contains(traces, `"rare 0"`))
-		require.Equal(t, !meansEarlier, slices.Contains(laterMembers, source), "age %s, delay %s", age, delay)
-		require.Equal(t, !meansEarlier, strings.Contains(traces, reappeared.Name))
+		require.Equal(t, meansLater, slices.Contains(laterMembers, source), "age %s, delay %s", age, delay)
+		require.Equal(t, meansLater, strings.Contains(traces, reappeared.Name))
 	}
 }
 
@@ -131,21 +132,17 @@ func TestLinkBringsFurtherWindowIntoGroup(t *testing.T) {
 	require.Equal(t, 1, flowCount)
 }
 
-func TestLinkToOldStoredTraceWaitsForNearerWindow(t *testing.T) {
+func TestLinkToOldStoredTraceDoesNotDependOnLaterWindows(t *testing.T) {
 	t.Parallel()
 	g := startLinkGraph(t, harness.Options{Lookback: 3 * time.Second})
 	g.sendSpans(g.makeRare(10), g.makeRare(20))
-	earlier := g.lastArrival
-	g.WaitUntilTime(earlier.Add(30 * time.Second))
-	// Every trace of the repeated flow but one is stored only if its link means the earlier window.
+	g.WaitUntilTime(g.lastArrival.Add(15 * time.Second))
+	// Every trace of the repeated flow but one is stored only because its link means the earlier window.
 	g.sendSpans(g.makeRepeat(11, 10, 12), g.makeRepeat(12), g.makeRepeat(21, 20, 22), g.makeRepeat(22))
-	source := g.lastArrival
-	g.WaitUntilTime(source.Add(15 * time.Second))
+	g.WaitUntilTime(g.lastArrival.Add(5 * time.Second))
 	g.Nodes[0].Kill()
 	g.sendSpans(g.makeRepeat(10))
-	if g.lastArrival.Sub(source) < min(source.Sub(earlier), 45*time.Second) {
-		g.requireWholeGroup(10, 10)
-	}
+	g.requireWholeGroup(10, 10, 11, 12)
 	g.requireWholeGroup(20, 20, 21, 22)
 }
 

@@ -13,7 +13,7 @@ const guaranteedGroupSize = 1000
 
 // group is a record's header with the planned changes applied.
 type group struct {
-	// header is nil if the record has expired.
+	// header is nil if the record has expired or is provisional.
 	header *registry.Header
 	// postponed is the group's part of linkWorker.postponed. header.MemberCount includes it.
 	postponed []model.TraceKey
@@ -22,9 +22,9 @@ type group struct {
 
 // groupPlan is one group's part of the current plan.
 type groupPlan struct {
-	// planned has the table's numbers of the plannedCount additions, and dropped those that the commit omits.
-	planned, dropped numberSet
-	plannedCount     int
+	// planned has the table's numbers of the plannedCount additions.
+	planned      numberSet
+	plannedCount int
 	// growth is nil while the plan does not change the group.
 	growth *registry.Growth
 }
@@ -64,7 +64,8 @@ func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.R
 		}
 	}
 	for index, header := range snapshot.GetHeaders(missing) {
-		if g := t.groups[missing[index]]; header != nil && !t.isClosed(missing[index]) {
+		if g := t.groups[missing[index]]; header != nil && !t.isClosed(missing[index]) &&
+			!missing[index].IsProvisional() {
 			g.header, g.postponed = header, t.postponed[missing[index]]
 			header.MemberCount += len(g.postponed)
 		}
@@ -81,7 +82,7 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 		err := t.lease.Read(func(snapshot *registry.Snapshot) {
 			for t.prepareEdges(ctx, snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {
 				n, neighbors := edges[0].node, edges[0].neighbors
-				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, &n.visits[visitIndex], neighbors[neighborIndex:])
+				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, n.visits[visitIndex], neighbors[neighborIndex:])
 				if neighborIndex == len(neighbors) {
 					visitIndex, neighborIndex = visitIndex+1, 0
 				}
@@ -104,84 +105,51 @@ func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges 
 // admitNeighbors plans the addition of the neighbors of trace to the group of v. It returns the
 // number of neighbors that it handled before the plan was full.
 func (t *traversal) admitNeighbors(
-	snapshot *registry.Snapshot, queue registry.Queue, trace model.TraceKey, v *visit, neighbors []neighbor,
+	snapshot *registry.Snapshot, queue registry.Queue, trace model.TraceKey, v visit, neighbors []neighbor,
 ) int {
-	g, handledCount := t.groups[v.record], len(neighbors)
-	deferred := deferral{member: registry.Member{Record: v.record, Trace: trace}, queue: queue}
+	g := t.groups[v.record]
 	for index := range neighbors {
 		candidate := &neighbors[index]
 		if !canGrow(g.header, queue, t.limits) {
 			break
 		}
 		if t.isPlanFull() {
-			handledCount = index
-			break
+			return index
 		}
 		if candidate.watchDeadline != 0 {
 			t.plan.addWatch(registry.Watch{
 				Record: v.record, Target: candidate.id, Deadline: candidate.watchDeadline, Queue: queue,
 			})
 		}
-		if candidate.Window != nil {
-			t.admitNeighbor(snapshot, g, v, candidate, &deferred)
+		if t.isInReach(g, v, trace, candidate) && !t.isMember(snapshot, g, v.record, candidate.number) {
+			t.admitMember(addition{group: g, visit: v, isLeaf: candidate.isLeaf}, queue, trace, candidate)
 		}
 	}
-	if deferred.hasLinks() {
-		t.plan.addDeferral(deferred)
-	}
-	return handledCount
+	return len(neighbors)
 }
 
-// admitNeighbor follows the link between deferred.member and candidate for the group g of v, or makes it wait.
-// deferred collects the waiting links of that member, so that they share one task.
-func (t *traversal) admitNeighbor(
-	snapshot *registry.Snapshot, g *group, v *visit, candidate *neighbor, deferred *deferral,
-) {
-	trace := deferred.member.Trace
+// isInReach reports whether g, the group of v, may take candidate as a neighbor of trace.
+func (t *traversal) isInReach(g *group, v visit, trace model.TraceKey, candidate *neighbor) bool {
 	newest := max(g.header.Representative.Start, trace.Start)
 	if !candidate.isStored {
 		newest = max(newest, v.anchor)
 	}
-	if candidate.Start < newest.Add(-t.settings.Lookback) {
-		return
-	}
-	// The members of a provisional group need not be connected, so it records the links between them too.
-	isMember := t.isMember(snapshot, g, v.record, candidate.number)
-	needsEdge := v.record.IsProvisional() && trace != candidate.getKey()
-	if (isMember && !needsEdge) || t.addPendingLink(snapshot, trace, candidate, v.anchor) ||
-		t.deferLink(deferred, v, candidate, max(newest, candidate.Start)) {
-		return
-	}
-	if needsEdge {
-		edge := registry.Edge{Bucket: v.record.GetBucketStart(), From: trace, To: candidate.getKey()}
-		t.plan.addEdge(&t.plan.Links.Provisional.Edges, edge)
-	}
-	if isMember {
-		return
-	}
-	added := addition{group: g, visit: visit{record: v.record, anchor: v.anchor}, isLeaf: candidate.isLeaf && !needsEdge}
-	added.isBudgeted = deferred.queue == registry.IndirectLinks && !v.record.IsProvisional() &&
-		g.header.MemberCount >= guaranteedGroupSize && !t.isReservedFor(snapshot, v.record, candidate)
-	if added.isBudgeted && t.deferForReservation(snapshot, deferred, v, candidate, max(newest, candidate.Start)) {
-		return
-	}
-	if t.admitMember(added, candidate); added.isLeaf && g.planned.hasNumber(candidate.number) {
-		t.watchLeafLinks(v.record, candidate, trace)
-	}
+	return candidate.Window != nil && candidate.Start >= newest.Add(-t.settings.Lookback)
 }
 
-// admitMember plans candidate for the group of added, or the truncation of that group if a limit excludes it.
-func (t *traversal) admitMember(added addition, candidate *neighbor) {
-	if added.record.IsProvisional() {
-		t.admitProvisionalMember(added, candidate)
-		return
-	}
-	if isGroupFull(added.group.header.MemberCount, t.limits) ||
-		(added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
-		t.truncateGroup(added.group, added.record)
+// admitMember plans candidate, a neighbor of parent, for the group of added. It plans the truncation of that group
+// instead if a limit excludes candidate.
+func (t *traversal) admitMember(added addition, queue registry.Queue, parent model.TraceKey, candidate *neighbor) {
+	g := added.group
+	added.isBudgeted = queue == registry.IndirectLinks && g.header.MemberCount >= guaranteedGroupSize
+	if isGroupFull(g.header.MemberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
+		t.truncateGroup(g, added.record)
 		return
 	}
 	t.addMember(added, candidate)
+	if added.isLeaf {
+		t.watchLeafLinks(added.record, candidate, parent)
+	}
 }
 
 func (t *traversal) truncateGroup(g *group, record registry.RecordKey) {

@@ -31,12 +31,10 @@ type fixture struct {
 	lag model.Time
 	// shardDelay is the time between the reports to successive shards.
 	shardDelay time.Duration
-	// maxReleaseDelay is how long a deferred task may hold the release of stream data.
-	maxReleaseDelay model.Time
 }
 
 func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
-	f := &fixture{t: t, pipeline: p, reported: origin, maxReleaseDelay: p.lookback + interval}
+	f := &fixture{t: t, pipeline: p, reported: origin}
 	p.view = f
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
 		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
@@ -134,10 +132,7 @@ func (f *fixture) waitUntilIdle() {
 	expected := f.reported - f.reported%bucket%(4*interval)
 	isIdle := func(shard model.Shard) bool {
 		state := f.GetSummary(shard)
-		deferredFrom := min(state.QueueHeads[registry.DeferredDirectLinks], state.QueueHeads[registry.DeferredIndirectLinks])
-		state.QueueHeads[registry.DeferredDirectLinks], state.QueueHeads[registry.DeferredIndirectLinks] = expected, expected
-		return state.LinkCursor == expected && slices.Min(state.QueueHeads[:]) == expected &&
-			deferredFrom >= expected-f.maxReleaseDelay
+		return state.LinkCursor == expected && slices.Min(state.QueueHeads[:]) >= expected
 	}
 	f.WaitUntil("the eligible work is finished", func() bool { return f.releaseData() > 0 && isIdle(0) && isIdle(1) })
 	f.releaseData()

@@ -50,10 +50,10 @@ func TestSourcesOfAnOldHubTakeNoTaskForEachGroup(t *testing.T) {
 		for number := 1; number <= flowCount; number++ {
 			traces = append(traces, newTrace(number, 0, 2*number, 0))
 		}
-		// These links are pending, because the hub is more than a lookback old.
+		// The hub is more than a lookback older than these sources.
 		p := newPipeline(1, append(traces, makeSources(10_000, sourceCount, lookback+window, 0)...))
 		f := startFixture(t, 1, p)
-		f.runUntil(lookback + window + bucket)
+		f.runUntil(lookback)
 		before := f.GetSummary(0)
 		require.EqualValues(t, flowCount*flowCount, before.Totals.LinkedCount)
 		f.runUntil(3 * (lookback + window))

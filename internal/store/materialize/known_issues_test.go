@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,33 +15,6 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
-
-func TestLinkMeansOnlyANearerWindowThatOpensAfterTheWait(t *testing.T) {
-	// The source's bucket ends at 65 s.
-	knownissues.ExpectFailure(t, checkOnlyNearerWindowJoins(t, 60_000, 114_000, 100_000))
-}
-
-func TestLinkMeansOnlyANearerWindowThatOpensAfterTheDeadline(t *testing.T) {
-	// The source's bucket must be sealed at 265 s.
-	knownissues.ExpectFailure(t, checkOnlyNearerWindowJoins(t, 140_000, 266_000, 150_000))
-}
-
-// checkOnlyNearerWindowJoins links a source to an ID that has windows at the origin and at nearerOffset.
-func checkOnlyNearerWindowJoins(t *testing.T, sourceOffset, nearerOffset, lookback model.Time) (failure error) {
-	synctest.Test(t, func(t *testing.T) {
-		earlier, source, nearer := newTrace(0, 0, 1), newTrace(1, sourceOffset, 3, 0), newTrace(0, nearerOffset, 2)
-		p := newPipeline(1, []*trace{earlier, source, nearer})
-		p.lookback = lookback
-		f := startFixture(t, 1, p)
-		f.runUntil(nearerOffset + bucket)
-		members := f.readGroups()[source.TraceKey].Members
-		require.Contains(t, members, nearer.TraceKey)
-		if slices.Contains(members, earlier.TraceKey) {
-			failure = fmt.Errorf("the group also has the window at %s", earlier.Start)
-		}
-	})
-	return failure
-}
 
 func TestLargeTraceDelaysNoLaterLargeTraceOfItsShard(t *testing.T) {
 	var failure error

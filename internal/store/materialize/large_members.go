@@ -92,29 +92,28 @@ func (t *traversal) storeLargeAdditions(
 }
 
 // canPostpone reports whether tasks can replace the additions of the entries with numbers, which it sorts. They must
-// fit in the plan's command, and the edges of a provisional group need stored traces.
+// fit in the plan's command.
 func (t *traversal) canPostpone(numbers []int) bool {
 	slices.Sort(numbers)
 	memberCount := 0
 	for _, added := range t.plan.additions {
 		from, _ := slices.BinarySearch(numbers, added.from)
 		to, _ := slices.BinarySearch(numbers, added.to)
-		if memberCount += to - from; from < to && added.record.IsProvisional() {
-			return false
-		}
+		memberCount += to - from
 	}
 	return memberCount <= maxScanMembers && t.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
 }
 
-// postponeMember plans a task in place of the member of added with number. That task also replaces its deferrals.
+// postponeMember plans a task in place of the member of added with number.
 func (t *traversal) postponeMember(added addition, number int) {
 	entry, g := &t.plan.traces.entries[number], added.group
 	member := registry.Member{Record: added.record, Trace: entry.getKey()}
 	// Every path to the member has both of these traces. added.anchor can be that of an earlier task (see maxAnchor), and
 	// tasks that inherit it from each other would stop the shard's cursor.
-	anchor := t.getDeferralAnchor(&added.visit, max(g.header.Representative.Start, entry.Start))
+	newest := max(g.header.Representative.Start, entry.Start)
+	anchor := max(added.anchor, t.settings.GetInterval(newest).From)
 	t.plan.largeTasks[number] = appendMember(t.plan.largeTasks[number], registry.NewLargeMemberTask(anchor), member)
-	if g.dropped.addNumber(number); added.isBudgeted {
+	if added.isBudgeted {
 		g.growth.BudgetedCount++
 	}
 	g.postponed = append(g.postponed, member.Trace)

@@ -179,7 +179,7 @@ func TestGroupsWithPostponedMembersCoverGuaranteedReach(t *testing.T) {
 				p := newPipeline(seed, traces)
 				p.traceSize, p.chunkDelay, p.failureProbability = 1<<30, 600*time.Millisecond, 0.01*float64(seed%3)
 				f := startFixture(t, seed, p)
-				for f.getSealedTo() < origin+randomDuration+waitAfterBucket {
+				for f.getSealedTo() < origin+randomDuration+45_000 {
 					require.Less(t, f.reported, origin.Add(time.Hour))
 					f.reportInterval()
 					time.Sleep(interval.Sub(0))
@@ -205,7 +205,7 @@ func (f *fixture) checkSealedGroups() {
 	for start := origin; start < origin+randomDuration; start += bucket {
 		isSealed[start] = f.isSealed(start)
 	}
-	groups, edges := f.readGroups(), listNearestEdges(f.pipeline.traces, func(_, _ *trace) bool { return true })
+	groups, edges := f.readGroups(), listEdges(f.pipeline.traces, func(_, _ *trace) bool { return true })
 	for _, t := range f.pipeline.traces {
 		if start := t.Start - t.Start%bucket; t.flow != 0 && isSealed[start] {
 			require.Subset(f.t, makeSet(groups[t.TraceKey].Members), findReach(edges, t, lookback, start+bucket))

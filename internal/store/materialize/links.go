@@ -46,6 +46,9 @@ func (w *worker) runLinks(ctx context.Context) error {
 		links.shardID, links.version, links.cursor = state.Progress.Shard, state.LinkVersion, state.LinkCursor
 	})
 	if err == nil {
+		err = links.finishWaitingLinks(ctx)
+	}
+	if err == nil {
 		_, err = links.loadPostponed()
 	}
 	for err == nil {
@@ -103,11 +106,11 @@ func (l *linkWorker) getTarget(state *registry.ShardState) model.Time {
 func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	var tasks []registry.Task
 	var maxAnchor model.Time
-	var provisional provisionalState
+	var provisionalBuckets []model.Time
 	remaining, isFrontier := maxBatchMembers, false
 	err := l.shard.Read(func(snapshot *registry.Snapshot) {
 		maxAnchor = getLowestLinkAnchor(&snapshot.State)
-		provisional = readProvisionalState(snapshot)
+		provisionalBuckets = snapshot.ListProvisionalBuckets()
 		takeTasks := func(queue registry.Queue) bool {
 			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
 				tasks, remaining = append(tasks, task), remaining-len(task.Members)
@@ -122,10 +125,11 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return newTraversal(l, maxAnchor, provisional).runTasks(ctx, tasks, isFrontier)
+	replaceVersion5Actions(tasks)
+	return newTraversal(l, maxAnchor, provisionalBuckets).runTasks(ctx, tasks, isFrontier)
 }
 
-// getLowestLinkAnchor returns the lowest anchor of the shard's link tasks, deferred or not.
+// getLowestLinkAnchor returns the lowest anchor of the shard's link tasks, including those of postponed members.
 func getLowestLinkAnchor(state *registry.ShardState) model.Time {
 	return slices.Min(state.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
 }

@@ -24,15 +24,11 @@ type neighbor struct {
 	window
 	// watchDeadline, if not zero, is the latest start of a future window that the link would mean.
 	watchDeadline model.Time
-	// finalAt, if not zero, is the time before which the link's target can still open a nearer window.
-	finalAt model.Time
 	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
 	isStored bool
 	// prepareEdges sets number, the window's in the plan's table, and markLeaves sets isLeaf.
 	number int
 	isLeaf bool
-	// isPending is true once addPendingLink has planned the link, which then holds for every group.
-	isPending bool
 }
 
 // edgeSet joins node with each of neighbors.
@@ -74,10 +70,6 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 				locations = locations[len(lists):]
 			}
 			source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
-			if source.trace.Start >= t.cursor && len(targets) > 0 {
-				t.deferSource(current.queue, source)
-				targets = nil
-			}
 		}
 		if err := t.admitTargets(ctx, current, edges, ids); err != nil {
 			return err
@@ -125,33 +117,18 @@ func (t *traversal) locateNodes(current *level) error {
 	})
 }
 
-// admitTargets resolves ids into the neighbors of edges, in order, and admits them.
+// admitTargets resolves ids into the neighbors of edges, which have one empty neighbor for each, and admits them.
 func (t *traversal) admitTargets(ctx context.Context, current *level, edges []edgeSet, ids []model.TraceID) error {
 	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
 	if err != nil {
 		return err
 	}
-	var ambiguousLinks []assembly.Link
-	var ambiguousTargets []*neighbor
-	for _, edge := range edges {
-		for index, id := range ids[:len(edge.neighbors)] {
-			source, target := edge.node.trace.Start, &edge.neighbors[index]
-			target.window = table.findWindow(id, t.getUnambiguousStarts(source))
-			if len(table[id]) == 0 && source >= current.anchor {
-				*target = t.resolveLink(assembly.Link{Target: id, SourceStart: source}, 0, table)
-			} else if target.Window == nil {
-				ambiguousLinks = append(ambiguousLinks, assembly.Link{Target: id, SourceStart: source})
-				ambiguousTargets = append(ambiguousTargets, target)
-			}
+	for index, edge := range edges {
+		neighbors := edge.neighbors[:0]
+		for _, id := range ids[:len(edge.neighbors)] {
+			neighbors = t.appendTargets(neighbors, edge.node.trace.Start, id, table[id])
 		}
-		ids = ids[len(edge.neighbors):]
-	}
-	starts, err := t.findNearestStarts(ctx, ambiguousLinks, t.getReadTo())
-	if err != nil {
-		return err
-	}
-	for index, start := range starts {
-		*ambiguousTargets[index] = t.resolveLink(ambiguousLinks[index], start, table)
+		edges[index].neighbors, ids = neighbors, ids[len(edge.neighbors):]
 	}
 	return t.admitEdges(ctx, current.queue, edges)
 }
@@ -186,8 +163,8 @@ func (t *traversal) followIncoming(
 		queries = queries[:0]
 		for index, n := range nodes {
 			next := pages[index].Next
-			needsNext := func(v visit) bool { return t.isOpen(v, current.queue) && !t.isDeferredFrom(v, next.Time) }
-			if next != nil && slices.ContainsFunc(n.visits, needsNext) {
+			isOpen := func(v visit) bool { return t.isOpen(v, current.queue) }
+			if next != nil && slices.ContainsFunc(n.visits, isOpen) {
 				unfinished = append(unfinished, n)
 				queries = append(queries, assembly.LinkQuery{Target: n.trace.ID, Next: *next})
 			}
@@ -198,15 +175,16 @@ func (t *traversal) followIncoming(
 }
 
 // admitSources admits the sources of the links in pages, which has one page for each of nodes. A link
-// counts if it arrived in a window of its source, and no other window of its target is nearer.
+// counts if it arrived in a window of its source, and means the node's window of its target.
 func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*node, pages []assembly.LinkPage) error {
 	var ids []model.TraceID
 	for index, page := range pages {
 		for _, link := range page.Links {
 			ids = append(ids, link.Source)
 		}
-		// markLeaves needs the windows of a target whose sources may be ambiguous.
-		if target := nodes[index].trace; len(page.Links) > 0 && !t.getUnambiguousStarts(t.cursor).Contains(target.Start) {
+		// markLeaves needs the windows of a target whose sources may mean another window too.
+		if target := nodes[index].trace; len(page.Links) > 0 &&
+			(page.Links[0].Arrival < target.Start || target.Start.Add(t.getWindowGap()) < t.cursor) {
 			ids = append(ids, target.ID)
 		}
 	}

@@ -148,6 +148,9 @@ func (p *pipeline) injectFault(ctx context.Context) error {
 func (p *pipeline) LookupWindows(
 	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 ) (results [][]assembly.Window, err error) {
+	if starts.From < p.view.GetState().Cursor-window-p.lookback {
+		return nil, assembly.ErrReleased
+	}
 	isOutside := func(w assembly.Window) bool { return !starts.Contains(w.Start) }
 	for _, id := range ids {
 		results = append(results, slices.DeleteFunc(slices.Clone(p.windows[id]), isOutside))
@@ -170,21 +173,6 @@ func (p *pipeline) ListIncomingLinks(
 		}
 	}
 	return pages, p.injectFault(ctx)
-}
-
-func (p *pipeline) FindNearestStarts(
-	ctx context.Context, links []assembly.Link, arrivals model.TimeRange,
-) ([]model.Time, error) {
-	starts := make([]model.Time, len(links))
-	for index, link := range links {
-		knownFrom := min(link.SourceStart, p.view.GetState().Cursor-window) - p.lookback
-		for _, w := range p.windows[link.Target] {
-			if arrivals.Contains(link.SourceStart) && w.Start >= knownFrom && w.Start < arrivals.To {
-				starts[index] = link.SelectNearer(starts[index], w.Start)
-			}
-		}
-	}
-	return starts, p.injectFault(ctx)
 }
 
 func (p *pipeline) SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error) {

@@ -35,13 +35,10 @@ type plan struct {
 	additions                  []addition
 	followedCount, closedCount int
 	// groups lists those that have a growth.
-	groups    []*group
-	deferrals []deferral
+	groups []*group
 	// largeTasks has the tasks of the postponed members, by their number in the table.
 	largeTasks map[int][]registry.Task
-	// reservationEnds caches getReservationEnd. Direct links are followed first, so no later deferral changes it.
-	reservationEnds map[registry.RecordKey]model.Time
-	// weight counts the planned members, their links, the watches, the edges and the deferrals.
+	// weight counts the planned members, their links and the watches.
 	weight int
 }
 
@@ -102,16 +99,6 @@ func (p *plan) addWatch(watch registry.Watch) {
 	p.weight++
 }
 
-func (p *plan) addEdge(edges *[]registry.Edge, edge registry.Edge) {
-	*edges = append(*edges, edge)
-	p.weight++
-}
-
-func (p *plan) addDeferral(d deferral) {
-	p.deferrals = append(p.deferrals, d)
-	p.weight++
-}
-
 // editGrowth returns the growth of g, the group of record.
 func (p *plan) editGrowth(g *group, record registry.RecordKey) *registry.Growth {
 	if g.growth == nil {
@@ -139,10 +126,10 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 				continue
 			}
 			if indexes[number] < 0 || t.isNearLoss(losses, p.traces.entries[number].Start) {
-				t.markLoss(&p.Outcome, added.record.GetBucketStart())
+				t.markLoss(&p.Outcome, added.record.Bucket)
 			}
 			if indexes[number] < 0 {
-				added.group.dropMember(number)
+				added.group.header.MemberCount--
 				continue
 			}
 			if added.group.growth.Traces.AddIndex(indexes[number]); added.isBudgeted {
@@ -158,7 +145,6 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	for _, number := range slices.Sorted(maps.Keys(p.largeTasks)) {
 		p.Links.Tasks = append(p.Links.Tasks, p.largeTasks[number]...)
 	}
-	t.enqueueDeferrals()
 	for _, g := range p.groups {
 		p.Links.Growths, g.groupPlan = append(p.Links.Growths, *g.growth), groupPlan{}
 	}
@@ -174,17 +160,6 @@ func (s *Service) isNearLoss(losses []model.TimeRange, start model.Time) bool {
 	// A lost span from before start could have made the trace's spans late.
 	gap := s.settings.Window + s.settings.Lookback
 	return slices.ContainsFunc(losses, model.TimeRange{From: start.Add(-gap), To: start.Add(s.settings.Window)}.Overlaps)
-}
-
-func (g *group) dropMember(number int) {
-	g.header.MemberCount--
-	g.dropped.addNumber(number)
-}
-
-// isDropped reports whether the commit omits member, which was planned.
-func (t *traversal) isDropped(member registry.Member) bool {
-	number, isKnown := t.plan.traces.numbers[member.Trace]
-	return isKnown && t.groups[member.Record] != nil && t.groups[member.Record].dropped.hasNumber(number)
 }
 
 // enforceBudgets reserves budget for the additions that need it. It removes the last ones, and
@@ -218,7 +193,7 @@ func (t *traversal) enforceBudgets(ctx context.Context) error {
 		bucket := added.record.Bucket
 		for added.to-added.from > available[bucket] {
 			added.to--
-			added.group.dropMember(added.to)
+			added.group.header.MemberCount--
 			t.truncateGroup(added.group, added.record)
 			t.isBudgetSpent[bucket] = true
 		}

@@ -20,10 +20,7 @@ import (
 
 var seedCount = flag.Uint64("seeds", 12, "number of seeds for TestGroupsCoverGuaranteedReach")
 
-const (
-	randomDuration             = 20 * bucket
-	waitAfterBucket model.Time = 45_000
-)
+const randomDuration = 20 * bucket
 
 // generateTraces returns a random link graph with reused trace IDs, late links and absent targets.
 // Starts are multiples of half an interval, or next to one, so that ties and boundaries are common.
@@ -61,21 +58,27 @@ func generateTraces(random *rand.Rand, farLinkOdds int) (traces []*trace) {
 	return traces
 }
 
-// listNearestEdges joins each link with its target's nearest window among those that satisfy isKnown, unless that
-// window opens more than a lookback after the source.
-func listNearestEdges(traces []*trace, isKnown func(source, target *trace) bool) map[*trace][]*trace {
+// listEdges joins each link with its target's latest window that opened at or before the source, and with the next one
+// if that opens within a lookback of the source. It considers the windows that satisfy isKnown. traces is in order of
+// start.
+func listEdges(traces []*trace, isKnown func(source, target *trace) bool) map[*trace][]*trace {
 	edges := map[*trace][]*trace{}
 	for _, source := range traces {
 		for _, id := range source.links {
-			var nearest *trace
+			var latest, next *trace
 			for _, target := range traces {
-				if target.ID == id && isKnown(source, target) &&
-					(nearest == nil || target.Start.Sub(source.Start).Abs() < nearest.Start.Sub(source.Start).Abs()) {
-					nearest = target
+				switch {
+				case target.ID != id || !isKnown(source, target):
+				case target.Start <= source.Start:
+					latest = target
+				case next == nil && target.Start <= source.Start+lookback:
+					next = target
 				}
 			}
-			if nearest != nil && nearest.Start <= source.Start+lookback {
-				edges[source], edges[nearest] = append(edges[source], nearest), append(edges[nearest], source)
+			for _, target := range []*trace{latest, next} {
+				if target != nil {
+					edges[source], edges[target] = append(edges[source], target), append(edges[target], source)
+				}
 			}
 		}
 	}
@@ -105,20 +108,19 @@ func findReach(edges map[*trace][]*trace, representative *trace, maxAge, end mod
 }
 
 // checkReach checks that each group has the guaranteed members whose paths opened before the
-// cursor, and only members that links to nearest windows connect to it.
+// cursor, and only members that links connect to it.
 func (f *fixture) checkReach() (totals registry.Totals) {
 	traces, cursor := f.pipeline.traces, f.getSealedTo()
 	groups, isStored := f.readGroups(), map[model.TraceKey]bool{}
 	for _, group := range groups {
 		maps.Copy(isStored, makeSet(group.Members))
 	}
-	guaranteedEdges := listNearestEdges(traces, func(_, _ *trace) bool { return true })
+	guaranteedEdges := listEdges(traces, func(_, _ *trace) bool { return true })
 	// A dropped window is forgotten a lookback after it has closed, or later.
 	allEdges := map[*trace][]*trace{}
 	for maxAge := window + lookback; maxAge < randomDuration+lookback; maxAge += lookback {
-		for t, neighbors := range listNearestEdges(traces, func(source, target *trace) bool {
-			return target.Start < source.Start-source.Start%bucket+bucket+waitAfterBucket &&
-				(target.Start >= source.Start-maxAge || isStored[target.TraceKey])
+		for t, neighbors := range listEdges(traces, func(source, target *trace) bool {
+			return target.Start >= source.Start-maxAge || isStored[target.TraceKey]
 		}) {
 			allEdges[t] = append(allEdges[t], neighbors...)
 		}

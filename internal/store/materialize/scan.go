@@ -25,19 +25,22 @@ type linkScan struct {
 	seenTargets map[model.TraceID]bool
 	tasks       []registry.Task
 	memberCount int
-	// finished lists the deferred tasks that tasks replaces.
+	// Only finishWaitingLinks sets finished and provisional.
 	finished    []registry.TaskID
 	provisional registry.ProvisionalUpdate
-	// decidedTarget is the last target of a final link whose groups have got a task.
-	decidedTarget model.TraceKey
+}
+
+// newLinkScan returns a scan of the windows that opened between the link cursor and to.
+func (l *linkWorker) newLinkScan(to model.Time) *linkScan {
+	return &linkScan{
+		linkWorker: l, starts: model.TimeRange{From: l.cursor, To: to},
+		limits: l.config.Metadata.GetState().Limits, seenTargets: map[model.TraceID]bool{},
+	}
 }
 
 // advanceCursor scans the windows that opened between the link cursor and to, and moves the cursor to to.
 func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
-	scan := &linkScan{
-		linkWorker: l, starts: model.TimeRange{From: l.cursor, To: to},
-		limits: l.config.Metadata.GetState().Limits, seenTargets: map[model.TraceID]bool{},
-	}
+	scan := l.newLinkScan(to)
 	if starts, isAvailable := l.clampRange(scan.starts); isAvailable {
 		visit := func(targets []model.TraceID) error { return scan.matchTargets(ctx, targets) }
 		if err := l.config.Index.VisitLinkTargets(ctx, starts, l.filter.mayContain, visit); err != nil {
@@ -46,14 +49,6 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	}
 	if err := scan.matchWatches(ctx); err != nil {
 		return err
-	}
-	if err := scan.decidePendingLinks(ctx); err != nil {
-		return err
-	}
-	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
-		if err := scan.resumeTasks(ctx, queue); err != nil {
-			return err
-		}
 	}
 	l.cursor, l.cache = to, lookupCache{}
 	return scan.commitTasks(ctx, 0)
@@ -118,7 +113,7 @@ func (s *linkScan) selectGrowingGroups(
 				queue = registry.DirectLinks
 			}
 			// The traversal of a group that is activated later covers this range itself.
-			if canGrow(header, queue, s.limits) && (member.Record.IsProvisional() || snapshot.IsActivated(header)) &&
+			if canGrow(header, queue, s.limits) && !member.Record.IsProvisional() && snapshot.IsActivated(header) &&
 				!yield(member, queue) {
 				return
 			}
@@ -143,9 +138,11 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 			return err
 		}
 		for _, watch := range watches {
-			if target := table.findWindow(watch.Target, model.TimeRange{To: watch.Deadline + 1}); target.Window != nil {
-				id := registry.TaskID{Queue: watch.Queue, Anchor: s.starts.From}
-				s.addTask(id, registry.AddMember, registry.Member{Record: watch.Record, Trace: target.getKey()})
+			for _, target := range table[watch.Target] {
+				if target.Start <= watch.Deadline {
+					member := registry.Member{Record: watch.Record, Trace: model.TraceKey{ID: watch.Target, Start: target.Start}}
+					s.addTask(registry.TaskID{Queue: watch.Queue, Anchor: s.starts.From}, registry.AddMember, member)
+				}
 			}
 		}
 		if err := s.commitTasks(ctx, maxScanMembers); err != nil || next == nil {
@@ -162,7 +159,7 @@ func (s *linkScan) addTask(id registry.TaskID, action registry.Action, member re
 // appendMember adds member to the task that equals template apart from its members, which it creates if necessary.
 func appendMember(tasks []registry.Task, template registry.Task, member registry.Member) []registry.Task {
 	for index := range tasks {
-		if task := &tasks[index]; task.ID == template.ID && task.Action == template.Action && task.Due == template.Due {
+		if task := &tasks[index]; task.ID == template.ID && task.Action == template.Action {
 			task.Members = append(task.Members, member)
 			return tasks
 		}

@@ -9,7 +9,7 @@
 // The link worker maintains this invariant: every link between a member and a window that opened
 // before the link cursor has been followed, or the member has a task in a queue. A task with anchor
 // A may add windows that opened at or after A minus the lookback. A link whose target may still open a
-// nearer window waits in a deferred task, or as a pending link (see provisional.go).
+// window that it means has a watch (see meaning.go).
 package materialize
 
 import (
@@ -44,7 +44,6 @@ type Index interface {
 	ListIncomingLinks(
 		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
 	) ([]assembly.LinkPage, error)
-	FindNearestStarts(ctx context.Context, links []assembly.Link, arrivals model.TimeRange) ([]model.Time, error)
 	SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error)
 	SelectLateTraces(ctx context.Context, traces []model.TraceKey, cursor model.Time) ([]model.TraceKey, error)
 	FindNextOccurrences(

@@ -16,8 +16,8 @@ const maxPlanLookups = 4096
 type traversal struct {
 	*linkWorker
 	limits model.Limits
-	// maxAnchor is the lowest anchor of the shard's link tasks. A member is followed only when it is added, and a
-	// deferred task may reach it later on an older path, so every visit gets the reach of that path.
+	// maxAnchor is the lowest anchor of the shard's link tasks. A member is followed only when it is added, and the
+	// task of a postponed member may reach it later on an older path, so every visit gets the reach of that path.
 	maxAnchor model.Time
 	groups    map[registry.RecordKey]*group
 	// isBudgetSpent is true for the buckets in which a reservation was not granted in full.
@@ -27,7 +27,8 @@ type traversal struct {
 	planLimit   int
 	sharesLists bool
 	commitCount int
-	provisional provisionalState
+	// provisionalBuckets lists the provisional groups that existed when the traversal began.
+	provisionalBuckets []model.Time
 	// lease serves all reads of the shard, and is released before each commit.
 	lease *registry.SnapshotLease
 }
@@ -55,15 +56,14 @@ type node struct {
 type visit struct {
 	record registry.RecordKey
 	anchor model.Time
-	// deferredAnchor, if not zero, is the anchor of a deferral of the trace's incoming links.
-	deferredAnchor model.Time
 }
 
-func newTraversal(l *linkWorker, maxAnchor model.Time, provisional provisionalState) *traversal {
+func newTraversal(l *linkWorker, maxAnchor model.Time, provisionalBuckets []model.Time) *traversal {
 	return &traversal{
 		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
-		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{}, provisional: provisional,
-		planLimit: l.getPlanLimit(), sharesLists: l.shard.UsesSegments(), lease: l.shard.NewSnapshotLease(),
+		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{},
+		provisionalBuckets: provisionalBuckets,
+		planLimit:          l.getPlanLimit(), sharesLists: l.shard.UsesSegments(), lease: l.shard.NewSnapshotLease(),
 	}
 }
 
@@ -96,9 +96,7 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		finished = append(finished, tasks[index].ID)
 	}
 	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
-		for _, action := range []registry.Action{
-			registry.AddMember, registry.FollowIncoming, registry.FollowLinks, registry.FollowAllIncoming,
-		} {
+		for _, action := range []registry.Action{registry.AddMember, registry.FollowIncoming, registry.FollowLinks} {
 			if err := t.runAction(ctx, tasks, queue, action); err != nil {
 				return err
 			}
@@ -181,8 +179,6 @@ func (t *traversal) runAction(
 		return t.addNodes(ctx, current)
 	case action == registry.FollowIncoming:
 		return t.followIncoming(ctx, current, from, nil)
-	case action == registry.FollowAllIncoming:
-		return t.followIncoming(ctx, current, t.getReach(current).From, nil)
 	default:
 		return t.followLinks(ctx, current)
 	}

@@ -41,9 +41,6 @@ func (d *decoder) readHeader() (header Header) {
 	return header
 }
 
-// CountDirectTargets returns the number of distinct trace IDs to which the representative links.
-func (h *Header) CountDirectTargets() int { return h.location.linkCount }
-
 // GetHeaders returns the header, without Shape, of each of records, or nil where none is stored.
 func (s *Snapshot) GetHeaders(records []RecordKey) []*Header {
 	headers := make([]*Header, len(records))

@@ -19,15 +19,12 @@ const (
 	IncompleteRepresentatives
 	DirectLinks           // tasks that add traces which are linked to the representative itself
 	IndirectLinks         // tasks that add other traces
-	DeferredDirectLinks   // tasks that return to DirectLinks at Task.Due
-	DeferredIndirectLinks // tasks that return to IndirectLinks at Task.Due
+	DeferredDirectLinks   // waiting tasks of format version 5
+	DeferredIndirectLinks // the same for IndirectLinks, and the tasks with AddLargeMember
 	LargeClaims           // claims of either kind whose traces do not fit in a batch
 	LargeRepresentatives
 	queueCount
 )
-
-// GetDeferredQueue returns the queue for the deferred tasks of q, which is DirectLinks or IndirectLinks.
-func (q Queue) GetDeferredQueue() Queue { return q + DeferredDirectLinks - DirectLinks }
 
 func (q Queue) isDeferred() bool { return q == DeferredDirectLinks || q == DeferredIndirectLinks }
 
@@ -52,7 +49,7 @@ const (
 	FollowLinks       Action = iota // add the traces that are linked to or from the member
 	FollowIncoming                  // add the traces that opened at or after Anchor and link to the member
 	AddMember                       // add the member itself
-	FollowAllIncoming               // add the traces that link to the member
+	FollowAllIncoming               // add the traces that link to the member; only in format version 5
 	// CheckExternalParent is for IncompleteClaims. Each member is a repeat with an external parent, which its record may
 	// lack.
 	CheckExternalParent
@@ -84,7 +81,7 @@ type Task struct {
 	// In LargeClaims, Action is set by NewLargeClaim.
 	Action  Action
 	Members []Member
-	// Due is the link cursor that a task in a deferred queue waits for.
+	// Due is the link cursor that a task in a deferred queue waits for, under a leader of format version 5.
 	Due model.Time `cbor:",omitempty"`
 }
 
@@ -104,17 +101,6 @@ func (s *Snapshot) ListTasks(queue Queue, before model.Time, memberLimit int) (t
 		return memberLimit > 0
 	})
 	return tasks
-}
-
-// VisitDeferredTasks calls visit with each task of a deferred queue whose Due is at most due, until it returns false.
-func (s *Snapshot) VisitDeferredTasks(queue Queue, due model.Time, visit func(Task) bool) {
-	s.scanTasks(queue, noAnchor, func(task Task, members *decoder) bool {
-		if task.Due > due {
-			return true
-		}
-		task.Members = members.readMembers()
-		return visit(task)
-	})
 }
 
 // scanTasks visits the tasks of queue whose anchors are less than before, with their members still encoded.

@@ -23,7 +23,7 @@ func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 		}
 	}
 	if hasLinks {
-		v.checkNearestWindows(record, group.Source, outcomes)
+		v.checkLinkedWindows(record, group.Source, outcomes)
 	}
 	expectedUnresolved, unresolved := map[hexID]bool{}, map[hexID]bool{}
 	for trace := group.First; trace <= group.Source; trace++ {
@@ -48,8 +48,8 @@ func (v *verifier) checkGroup(record *observedRecord, outcomes outcomeTable) {
 	}
 }
 
-// checkNearestWindows checks that the links of source have joined no farther window.
-func (v *verifier) checkNearestWindows(record *observedRecord, source loadgen.TraceNumber, outcomes outcomeTable) {
+// checkLinkedWindows checks that the links of source have joined only windows that they mean.
+func (v *verifier) checkLinkedWindows(record *observedRecord, source loadgen.TraceNumber, outcomes outcomeTable) {
 	for _, member := range record.members {
 		if member.trace == source {
 			continue
@@ -65,16 +65,15 @@ func (v *verifier) checkNearestWindows(record *observedRecord, source loadgen.Tr
 // listLinkedWindows returns the windows of target that a link in the root span of source may join under the rules
 // of docs/link-groups.md. isKnown is false if target has one window, or if a window of either trace is uncertain.
 func (t timing) listLinkedWindows(source, target *outcome) (windows []window, isKnown bool) {
-	const waitAfterBucketMs = 45_000
 	if len(target.windows) < 2 || target.certainCount < len(target.windows) || source.certainCount < len(source.windows) {
 		return nil, false
 	}
 	isLinked := func(startMs int64, candidate window) bool {
-		waitEndMs := t.getBucketStart(startMs) + t.bucket + waitAfterBucketMs
-		return !slices.ContainsFunc(target.windows, func(other window) bool {
-			ownMs, otherMs := candidate.opening.Min, other.opening.Min
-			isNearer := otherMs < ownMs && 2*startMs <= ownMs+otherMs || otherMs > ownMs && 2*startMs > ownMs+otherMs
-			return isNearer && otherMs < waitEndMs && otherMs >= startMs-t.getReopenGap()
+		ownMs := candidate.opening.Min
+		// A dropped window is forgotten a lookback after it has closed.
+		return ownMs <= startMs+t.lookback && !slices.ContainsFunc(target.windows, func(other window) bool {
+			otherMs := other.opening.Min
+			return otherMs > ownMs && otherMs <= startMs && otherMs >= startMs-t.getReopenGap()
 		})
 	}
 	return filterWindows(target.windows, func(candidate window) bool {
@@ -128,8 +127,8 @@ func (v *verifier) isInGuaranteedReach(path []loadgen.TraceNumber, outcomes outc
 		if current.windowCount.Min == 0 || current.firstOpening.Max-source.firstOpening.Min > v.timing.lookback {
 			return false
 		}
-		// The link means a later window of its target if that one is nearer to the source.
-		if current.windowCount.Max > 1 && 2*(source.firstOpening.Max-current.firstOpening.Min) > v.timing.getReopenGap() {
+		// The link means a later window of its target instead if that one opened at or before the source.
+		if current.windowCount.Max > 1 && source.firstOpening.Max-current.firstOpening.Min >= v.timing.getReopenGap() {
 			return false
 		}
 		for _, earlier := range path[:index] {

@@ -169,30 +169,35 @@ func (s *referenceServer) isSealed(start time.Time) bool {
 	return getClusterTime().Sub(start) >= testBucket+testWindow+s.windowError+delay
 }
 
-// findNearestWindow returns the window of target that a link from source means, or nil.
-func (s *referenceServer) findNearestWindow(source *referenceTrace, target hexID) (nearest *referenceTrace) {
+// listLinkedWindows returns the windows of target that a link from source means.
+func (s *referenceServer) listLinkedWindows(source *referenceTrace, target hexID) (linked []*referenceTrace) {
 	for _, trace := range s.windows[target] {
-		if nearest == nil || trace.opening.Sub(source.opening).Abs() < nearest.opening.Sub(source.opening).Abs() {
-			nearest = trace
+		if !trace.opening.After(source.opening) {
+			linked = linked[:0]
+		}
+		if trace.opening.Sub(source.opening) <= testLookback {
+			linked = append(linked, trace)
 		}
 	}
-	return nearest
+	return linked
 }
 
 func (s *referenceServer) listMembers(representative *referenceTrace) []*referenceTrace {
 	members := append([]*referenceTrace{representative}, representative.linkedMembers...)
 	addMember := func(trace *referenceTrace) {
-		if trace != nil && s.isClosed(trace) && !slices.Contains(members, trace) {
+		if s.isClosed(trace) && !slices.Contains(members, trace) {
 			members = append(members, trace)
 		}
 	}
 	for index := 0; index < len(members); index++ { //nolint:intrange // The loop extends members.
 		member := members[index]
 		for _, target := range member.links {
-			addMember(s.findNearestWindow(member, target))
+			for _, linked := range s.listLinkedWindows(member, target) {
+				addMember(linked)
+			}
 		}
 		for _, source := range s.sources[member.id] {
-			if s.findNearestWindow(source, member.id) == member {
+			if slices.Contains(s.listLinkedWindows(source, member.id), member) {
 				addMember(source)
 			}
 		}

@@ -74,7 +74,7 @@ func TestUncertainOutcomeIncludesEveryExecution(t *testing.T) {
 	})
 }
 
-func TestLinkMeansNearestKnownWindow(t *testing.T) {
+func TestLinkMeansTheLatestKnownWindowAndTheNext(t *testing.T) {
 	settings := timing{window: 30_000, lookback: 300_000, bucket: 600_000}
 	computeOutcome := func(arrivals ...int64) *outcome {
 		var deliveries []delivery
@@ -87,10 +87,13 @@ func TestLinkMeansNearestKnownWindow(t *testing.T) {
 		earlier, source, later int64
 		expectedSpans          int
 	}{
-		{0, 200_000, 400_000, 0b01},
-		{0, 200_001, 400_000, 0b10},
-		{300_000, 590_000, 644_999, 0b10},
-		{300_000, 590_000, 645_000, 0b11},
+		{0, 99_999, 400_000, 0b01},
+		{0, 100_000, 400_000, 0b11},
+		{0, 399_999, 400_000, 0b11},
+		{0, 400_000, 400_000, 0b10},
+		{0, 730_000, 400_000, 0b10},
+		{0, 730_001, 400_000, 0b11},
+		{300_000, 0, 645_000, 0b01},
 	} {
 		windows, isKnown := settings.listLinkedWindows(computeOutcome(test.source), computeOutcome(test.earlier, test.later))
 		require.True(t, isKnown)

@@ -2,6 +2,9 @@ package registry
 
 import "flowdedup/internal/platform/model"
 
+// Only a leader of format version 5 creates provisional groups, pending links and waiting tasks. This file applies its
+// commands, and reads and deletes that state.
+
 // provisionalOffset is added to RecordKey.Bucket of a provisional group, which puts it after every readable bucket.
 const provisionalOffset model.Time = 1 << 62
 
@@ -81,14 +84,14 @@ func (m *machine) deleteProvisionalGroups() {
 	if from == 0 || min(m.State.QueueHeads[DirectLinks], m.State.QueueHeads[IndirectLinks]) != noAnchor {
 		return
 	}
-	links, _ := m.ListPendingLinks(nil, 1)
+	links, buckets := m.ListPendingLinks(1), m.ListProvisionalBuckets()
 	if m.State.ProvisionalFrom = 0; len(links) > 0 {
 		m.State.ProvisionalFrom, to = links[0].Bucket, links[0].Bucket
 	}
 	if from == to {
 		return
 	}
-	for _, bucket := range m.ListProvisionalBuckets() {
+	for _, bucket := range buckets {
 		if bucket < to {
 			m.deleteGroup(GetProvisionalKey(bucket))
 		}
@@ -105,6 +108,9 @@ func (m *machine) deleteGroup(record RecordKey) {
 
 // ListProvisionalBuckets returns the starts of the buckets that have a provisional group.
 func (s *Snapshot) ListProvisionalBuckets() (buckets []model.Time) {
+	if s.State.ProvisionalFrom == 0 {
+		return nil
+	}
 	s.scanRows(newKey(headerTable).addTime(provisionalOffset), newKey(headerTable).getEnd(),
 		func(rowKey, _ *decoder) bool {
 			buckets = append(buckets, rowKey.readRecord().GetBucketStart())
@@ -113,24 +119,27 @@ func (s *Snapshot) ListProvisionalBuckets() (buckets []model.Time) {
 	return buckets
 }
 
-// ListPendingLinks returns at most limit pending links, ordered by bucket and target. cursor is nil for the first
-// page, and next is nil after the last.
-func (s *Snapshot) ListPendingLinks(cursor []byte, limit int) (links []Edge, next []byte) {
-	if s.State.ProvisionalFrom == 0 {
-		return nil, nil
-	}
-	if cursor == nil {
-		cursor = newKey(pendingTable).addTime(s.State.ProvisionalFrom)
-	}
-	s.scanRows(cursor, newKey(pendingTable).getEnd(), func(rowKey, _ *decoder) bool {
-		if link := rowKey.readEdge(); len(links) < limit {
-			links = append(links, link)
-		} else {
-			next = link.getKey(pendingTable)
-		}
-		return next == nil
+// ListPendingLinks returns the first limit pending links, ordered by bucket and target.
+func (s *Snapshot) ListPendingLinks(limit int) (links []Edge) {
+	lower := newKey(pendingTable).addTime(s.State.ProvisionalFrom)
+	s.scanRows(lower, newKey(pendingTable).getEnd(), func(rowKey, _ *decoder) bool {
+		links = append(links, rowKey.readEdge())
+		return len(links) < limit
 	})
-	return links, next
+	return links
+}
+
+// ListWaitingTasks returns the first tasks of a deferred queue that wait for Task.Due. It stops once they have
+// memberLimit members.
+func (s *Snapshot) ListWaitingTasks(queue Queue, memberLimit int) (tasks []Task) {
+	s.scanTasks(queue, noAnchor, func(task Task, members *decoder) bool {
+		if task.Action != AddLargeMember {
+			task.Members = members.readMembers()
+			tasks, memberLimit = append(tasks, task), memberLimit-len(task.Members)
+		}
+		return memberLimit > 0
+	})
+	return tasks
 }
 
 // ListProvisionalNeighbors returns the windows that the edges of buckets join with trace.

@@ -10,20 +10,22 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-func TestLinkMeansNearestWindow(t *testing.T) {
+func TestLinkMeansTheLatestWindowAndTheNextWithinALookback(t *testing.T) {
 	for _, test := range []struct {
 		lookback, source, later  model.Time
 		joinsEarlier, joinsLater bool
 	}{
-		{lookback, 6000, 12_000, true, false},
-		{lookback, 6001, 12_000, false, true},
-		{lookback, 7000, 14_000, true, false},
-		{lookback, 7000, 13_999, false, true},
-		{lookback, 10_000, 20_000, true, false},
-		{lookback, 10_000, 19_999, false, true},
-		// The source's bucket ends at 65 s. The link waits for 45 s more, and for the link cursor's next step.
-		{100_000, 60_000, 109_999, false, true},
+		{lookback, 1999, 12_000, true, false},
+		{lookback, 2000, 12_000, true, true},
+		{lookback, 6000, 12_000, true, true},
+		{lookback, 7000, 13_999, true, true},
+		{lookback, 10_000, 20_000, true, true},
+		{lookback, 10_000, 20_001, true, false},
+		{lookback, 12_000, 12_000, false, true},
+		{lookback, 12_001, 12_000, false, true},
+		// The later window opens after the source's bucket is sealed.
 		{100_000, 60_000, 114_000, true, true},
+		{150_000, 140_000, 266_000, true, true},
 	} {
 		t.Run(fmt.Sprintf("source at %d, later window at %d", test.source, test.later), func(t *testing.T) {
 			t.Parallel()
@@ -46,7 +48,7 @@ func TestLinkMeansNearestWindow(t *testing.T) {
 	}
 }
 
-func TestLinkMeansNearestOfTwoStoredWindows(t *testing.T) {
+func TestLinkMeansTheLaterOfTwoStoredWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		earlier, later, source := newTrace(0, 0, 1), newTrace(0, 2*lookback, 2), newTrace(1, 5*lookback, 0, 0)
 		f := startFixture(t, 1, newPipeline(1, []*trace{earlier, later, source}))
@@ -57,23 +59,23 @@ func TestLinkMeansNearestOfTwoStoredWindows(t *testing.T) {
 	})
 }
 
-func TestDeferredDirectLinksKeepRoomInTheirGroup(t *testing.T) {
+func TestDirectLinksToOldWindowsComeFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		deferred := []*trace{newTrace(1, 0, 0), newTrace(2, 0, 0)}
+		old := []*trace{newTrace(1, 0, 0), newTrace(2, 0, 0)}
 		representative := newTrace(0, lookback, 1, 1, 2, 3)
 		traces := append(makeSources(10, 2000, lookback, 3), representative, newTrace(3, lookback, 0))
-		f := startFixture(t, 1, newPipeline(1, append(traces, deferred...)))
+		f := startFixture(t, 1, newPipeline(1, append(traces, old...)))
 		f.setLimits(1200, 2000)
 		f.runUntil(3 * lookback)
 		group := f.readGroups()[representative.TraceKey]
 		require.Equal(t, 1200, group.MemberCount)
-		require.Subset(t, group.Members, listKeys(deferred...))
+		require.Subset(t, group.Members, listKeys(old...))
 	})
 }
 
-func TestDeferredLinkKeepsItsReach(t *testing.T) {
+func TestLinkToAnOldWindowKeepsItsReach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// Trace 2 is within reach over the deferred link from 0 to 1, but not over 3 and 4, which reach 5 first.
+		// Trace 2 is within reach over the link from 0 to 1, but not over 3 and 4, which reach 5 first.
 		traces := []*trace{
 			newTrace(0, 10_000, 1, 1), newTrace(1, 1000, 0, 5), newTrace(5, 6000, 0, 2), newTrace(2, 500, 0),
 			newTrace(3, 15_000, 0, 0, 4), newTrace(4, 10_000, 0, 5),
@@ -84,15 +86,16 @@ func TestDeferredLinkKeepsItsReach(t *testing.T) {
 	})
 }
 
-func TestBackloggedRepresentativeWaitsForTheLinkCursor(t *testing.T) {
+func TestRepresentativeAheadOfTheLinkCursorGetsItsTargets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// One batch stores the claims at 9 s and 12.5 s, and is activated while the link cursor is at 10 s.
-		blocked, target, source := newTrace(0, 8000, 2), newTrace(1, 4000, 0), newTrace(2, 12_500, 4, 1)
-		p := newPipeline(1, []*trace{blocked, target, source, newTrace(3, 9000, 6)})
+		blocked, source := newTrace(0, 8000, 2), newTrace(2, 12_500, 4, 1, 4)
+		targets := []*trace{newTrace(1, 4000, 0), newTrace(4, 10_200, 0), newTrace(1, 16_500, 0), newTrace(4, 22_500, 0)}
+		p := newPipeline(1, append([]*trace{blocked, source, newTrace(3, 9000, 6)}, targets...))
 		p.blockedID = blocked.ID
 		f := startFixture(t, 1, p)
 		f.reportBehindBlockedTrace(source.Start)
 		f.runUntil(3 * lookback)
-		require.Equal(t, listKeys(source, target), f.readGroups()[source.TraceKey].Members)
+		require.Equal(t, append(listKeys(source), listKeys(targets...)...), f.readGroups()[source.TraceKey].Members)
 	})
 }

@@ -25,13 +25,12 @@ func makeRepeats(numbers []int, offset model.Time) (traces []*trace) {
 	return traces
 }
 
-func TestFinalLinkKeepsItsReachBehindOtherTasks(t *testing.T) {
+func TestLinkToOldWindowKeepsItsReachBehindOtherTasks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The link of trace 2 is pending until 120 s. The sources of 11 fill the provisional group before 3 opens.
 		joined := []*trace{newTrace(0, 0, 2, 1), newTrace(1, 0, 0), newTrace(2, 70_000, 0, 1), newTrace(3, 79_000, 0, 2)}
 		filling := append(makeSources(100, 2500, 70_000, 11),
 			newTrace(10, 0, 4), newTrace(11, 70_000, 0, 10), newTrace(10, 100_000, 0))
-		// In the step that ends the wait, 9,000 other members get a task, which is more than one traversal takes.
+		// In one step, 9,000 other members get a task, which is more than one traversal takes.
 		shared := listNumbers(10_000, 900)
 		others := makeRepeats(shared, 114_000)
 		for _, number := range shared {
@@ -42,14 +41,13 @@ func TestFinalLinkKeepsItsReachBehindOtherTasks(t *testing.T) {
 		}
 		f := startFixture(t, 1, newPipeline(1, slices.Concat(joined, filling, others)))
 		f.setLimits(2000, 10_000)
-		f.maxReleaseDelay = bucket + waitAfterBucket
 		f.runUntil(130_000)
 		require.Equal(t, f.reported, f.getSealedTo())
 		require.ElementsMatch(t, listKeys(joined...), f.readGroups()[joined[0].TraceKey].Members)
 	})
 }
 
-func TestWaitingDirectLinksAreCountedOnce(t *testing.T) {
+func TestDirectLinksThatAnotherPathReachesAreCountedOnce(t *testing.T) {
 	const producerCount, upstreamCount = 1500, 10
 	const memberCount = 2 + producerCount + upstreamCount
 	for name, test := range map[string]struct{ maxGroupTraces, maxBucketLinkedTraces int }{
@@ -58,7 +56,7 @@ func TestWaitingDirectLinksAreCountedOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				// The representative's links to the producers wait, while those of trace 1 are final.
+				// Both the representative and trace 1 link to the producers.
 				producers := listNumbers(100, producerCount)
 				representative := newTrace(0, 9000, 1, append(producers, 1)...)
 				traces := append(makeRepeats(producers, 0), representative, newTrace(1, 4500, 0, producers...))
@@ -77,9 +75,8 @@ func TestWaitingDirectLinksAreCountedOnce(t *testing.T) {
 	}
 }
 
-func TestAwaitedTargetWaitsForDirectLinks(t *testing.T) {
+func TestAwaitedTargetTakesTheLastPositionAfterTheDirectLinks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// The link to trace 1 waits until 18 s. Trace 2 opens meanwhile, and the direct links might leave no room for it.
 		direct := listNumbers(100, 1100)
 		representative := newTrace(0, 9000, 1, append(direct, 1)...)
 		traces := append(makeRepeats(direct, 9000), representative, newTrace(1, 0, 0), newTrace(2, 11_000, 0))
