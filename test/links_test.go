@@ -80,6 +80,9 @@ func TestLinkMeansBothAdjacentWindows(t *testing.T) {
 	earlierMembers := g.readGroup(target).members
 	g.arrivals[g.getID(target)] = later
 	laterMembers := g.readGroup(target).members
+	isConnected := slices.ContainsFunc(sources, func(source int) bool {
+		return slices.Contains(earlierMembers, source) && slices.Contains(laterMembers, source)
+	})
 	for _, source := range sources {
 		age, delay := g.arrivals[g.getID(source)].Sub(earlier), later.Sub(g.arrivals[g.getID(source)])
 		meansEarlier, meansLater := delay > 0, delay <= g.Lookback
@@ -90,7 +93,8 @@ func TestLinkMeansBothAdjacentWindows(t *testing.T) {
 		require.Equal(t, meansEarlier, slices.Contains(earlierMembers, source), "age %s, delay %s", age, delay)
 		require.Equal(t, meansEarlier && age <= g.Lookback, strings.Contains(traces, `"rare 0"`))
 		require.Equal(t, meansLater, slices.Contains(laterMembers, source), "age %s, delay %s", age, delay)
-		require.Equal(t, meansLater, strings.Contains(traces, reappeared.Name))
+		// A source whose link means both windows connects the others with the later one too.
+		require.Equal(t, meansLater || age <= g.Lookback && isConnected, strings.Contains(traces, reappeared.Name))
 	}
 }
 

@@ -58,14 +58,6 @@ func (c *Client) ListIncomingLinks(
 	return runLookup(ctx, c, incomingMethod, request, LinkQuery.getPartition, decodeLinkPage)
 }
 
-// FindNearestStarts returns, for each of links, the start of the nearest window of its target, or zero if there is
-// none. It considers the retained windows that opened before arrivals.To, and the released ones from one lookback
-// before the source on. arrivals must contain each source's window. It blocks like ListIncomingLinks.
-func (c *Client) FindNearestStarts(ctx context.Context, links []Link, arrivals model.TimeRange) ([]model.Time, error) {
-	return runLookup(ctx, c, nearestMethod, lookupRequest[Link]{Range: arrivals, Queries: links}, Link.getPartition,
-		decodeValue[model.Time])
-}
-
 // VisitLinkTargets passes to visit, in batches, those link targets of the windows that opened in starts which satisfy
 // isSelected. A target may be repeated. Calls of isSelected are concurrent with each other, but none is with a call of
 // visit. An error of visit ends the lookup.
@@ -130,10 +122,6 @@ func (c *Client) ExplainTrace(ctx context.Context, id model.TraceID) (TraceState
 
 func (q LinkQuery) getPartition(partitionCount int) model.Partition {
 	return q.Target.GetPartition(partitionCount)
-}
-
-func (l Link) getPartition(partitionCount int) model.Partition {
-	return l.Target.GetPartition(partitionCount)
 }
 
 func (q targetQuery) getPartition(int) model.Partition { return q.Partition }

@@ -406,7 +406,8 @@ func (c *testCluster) checkNearestStarts(starts model.TimeRange) {
 			links, expected = append(links, link), append(expected, nearest)
 		}
 	}
-	actual, err := c.client.FindNearestStarts(c.t.Context(), links, arrivals)
+	actual, err := runLookup(c.t.Context(), c.client, nearestMethod, lookupRequest[Link]{Range: arrivals, Queries: links},
+		Link.getPartition, decodeValue[model.Time])
 	require.NoError(c.t, err)
 	for index, link := range links {
 		// An engine may or may not have released a window before this time.

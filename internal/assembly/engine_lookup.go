@@ -1,8 +1,6 @@
 package assembly
 
 import (
-	"slices"
-
 	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/platform/model"
 )
@@ -120,41 +118,6 @@ func (e *engine) writeIncomingLinks(w *answerWriter, query LinkQuery) (err error
 		return true
 	})
 	w.isInterrupted = w.next != nil && len(w.data) < end
-	return err
-}
-
-// writeNearestStart answers one query of Client.FindNearestStarts. w.timeRange is a part of [retainedFrom, getReadTo).
-func (e *engine) writeNearestStart(w *answerWriter, link Link) error {
-	arrivals := model.TimeRange{From: max(w.timeRange.From, link.SourceStart), To: w.timeRange.To}
-	var nearest model.Time
-	var starts []model.Time
-	// The first link from the source's start on has the age of the window that may have been released. If
-	// window exceeds lookback, it may instead have that of a later one, which is not always nearer.
-	var isFound bool
-	visit := func(entry record) bool {
-		if age := entry.Payload[len(link.Target):]; len(age) > 0 {
-			start := entry.Time - model.Time(checkpoint.ConsumeUvarint(&age))
-			if link.SourceStart.Sub(start) <= e.settings.Lookback {
-				starts = append(starts, start)
-			}
-		}
-		isFound = true
-		return false
-	}
-	var err error
-	for next := new(Continuation); next != nil && !isFound; {
-		next, err = e.scanIncomingLinks(w.blocks, LinkQuery{Target: link.Target, Next: *next}, arrivals, visit)
-	}
-	for _, active := range e.traces.listPeriods(getTableKey(&link.Target, e.hashSeed)) {
-		if active.first >= e.retainedFrom && active.first < arrivals.To {
-			starts = append(starts, active.first)
-		}
-	}
-	slices.Sort(starts)
-	for _, start := range starts {
-		nearest = link.SelectNearer(nearest, start)
-	}
-	w.writeValue(nearest)
 	return err
 }
 

@@ -44,22 +44,6 @@ type IncomingLink struct {
 	Arrival model.Time
 }
 
-// Link is a link to Target in the window that opened at SourceStart.
-type Link struct {
-	_           struct{} `cbor:",toarray"`
-	Target      model.TraceID
-	SourceStart model.Time
-}
-
-// SelectNearer returns the one of two window starts that is nearer to SourceStart, and earlier on a tie.
-// earlier is zero if there is no such window.
-func (l Link) SelectNearer(earlier, later model.Time) model.Time {
-	if earlier != 0 && l.SourceStart-earlier <= later-l.SourceStart {
-		return earlier
-	}
-	return later
-}
-
 // LinkPage is a part of a target's incoming links, in arrival order. A link may be repeated.
 type LinkPage struct {
 	Links []IncomingLink
@@ -115,7 +99,6 @@ var (
 	windowsMethod  = lookupMethod[model.TraceID]{Name: "assembly.Windows.v2", Lane: transport.BulkLane}
 	incomingMethod = lookupMethod[LinkQuery]{Name: "assembly.IncomingLinks.v2", Lane: transport.BulkLane}
 	targetsMethod  = lookupMethod[targetQuery]{Name: "assembly.LinkTargets.v2", Lane: transport.BulkLane}
-	nearestMethod  = lookupMethod[Link]{Name: "assembly.NearestStarts.v2", Lane: transport.BulkLane}
 	sampleMethod   = lookupMethod[targetQuery]{Name: "assembly.SampleLinks.v2", Lane: transport.BulkLane}
 	explainMethod  = lookupMethod[model.TraceID]{Name: "assembly.Explain.v2", Lane: transport.BulkLane}
 )
