@@ -59,7 +59,6 @@ func TestRunbookEmptiedGroup(t *testing.T) {
 	}
 	for _, founder := range founders {
 		founder.WipeDisk()
-		founder.Argv = append(founder.Argv, "--creation-delay=1m")
 		founder.Start()
 	}
 	for _, group := range []string{"The metadata has", "16 shards ("} {

@@ -153,6 +153,7 @@ func TestLostNodesThatRestartHaveTheirSpansMarked(t *testing.T) {
 // restoreCutOffFounders moves the cluster to three other nodes, and runs the founders from backups without them.
 func restoreCutOffFounders(t *testing.T, c *simcluster.Cluster) {
 	restartCutOffFounders(t, c, (*simhost.Machine).RestoreSnapshot)
+	c.WaitUntilReady()
 }
 
 func restartCutOffFounders(t *testing.T, c *simcluster.Cluster, resetDisk func(*simhost.Machine, simhost.Snapshot)) {
@@ -178,7 +179,6 @@ func restartCutOffFounders(t *testing.T, c *simcluster.Cluster, resetDisk func(*
 	for index := range founders {
 		c.RestartNode(index)
 	}
-	c.WaitUntilReady()
 }
 
 // rejoinFounders ends the partition, and restarts the founders once they have exited.
@@ -259,16 +259,20 @@ func TestLostNodeResendsTheSpansOfItsPreviousProcess(t *testing.T) {
 	})
 }
 
-func TestFoundersOfASecondClusterResendTheirSpans(t *testing.T) {
+func TestEmptiedFoundersThatAreCutOffAcceptNoSpansAndRejoin(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
 		restartCutOffFounders(t, c, func(founder *simhost.Machine, _ simhost.Snapshot) { founder.WipeDisk() })
-		arrival := sendOrphanedSpans(c)
-		c.World.Heal()
 		time.Sleep(time.Minute)
-		require.Len(t, c.Exits, 3)
-		for range 3 {
-			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		for index := range 3 {
+			status, err := c.NewClient(index).GetStatus(t.Context())
+			require.NoError(t, err)
+			require.Contains(t, status.Summary, "belongs to no cluster")
 		}
-		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+		c.World.Heal()
+		c.WaitUntilReady()
+		require.Empty(t, c.Exits)
+		for _, bucket := range c.WaitUntilSealed(sendOrphanedSpans(c)) {
+			require.Len(t, c.ReadRecords(bucket), 1)
+		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 type commandLine struct {
 	Up    upCommand    `cmd:"" help:"Run a local cluster in the foreground."`
 	Serve serveCommand `cmd:"" help:"Run one node."`
+	Init  initCommand  `cmd:"" help:"Create a new cluster from nodes that wait for one."`
 
 	Credentials credentialsCommand `cmd:"" help:"Create and rotate a cluster's certificates and tokens."`
 

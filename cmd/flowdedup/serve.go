@@ -41,9 +41,7 @@ type serveCommand struct {
 
 	ID            string   `help:"Name of the node, unique in the cluster. Default: the host name."`
 	DataDirectory string   `name:"data-dir" required:"" help:"Directory of this node's data."`
-	Seeds         []string `required:"" placeholder:"HOST:PORT" help:"Peer addresses. The first three create the cluster."`
-
-	CreationDelay time.Duration `default:"5s" help:"Time for a running cluster to find seeds with empty disks."`
+	Seeds         []string `required:"" placeholder:"HOST:PORT" help:"Peer addresses at which to find the cluster."`
 
 	OTLPGRPC      string `name:"otlp-grpc" default:"127.0.0.1:4317" help:"Listen address for OTLP/gRPC."`
 	OTLPHTTP      string `name:"otlp-http" default:"127.0.0.1:4318" help:"Listen address for OTLP/HTTP."`
@@ -73,9 +71,6 @@ func (c *serveCommand) Validate() error {
 	}
 	if c.MaxConnectionAge < 0 {
 		return fmt.Errorf("--max-connection-age is %v, but must be positive", c.MaxConnectionAge)
-	}
-	if c.CreationDelay < 0 {
-		return fmt.Errorf("--creation-delay is %v, but must not be negative", c.CreationDelay)
 	}
 	peerHost, _, err := net.SplitHostPort(c.Peer)
 	if err != nil {
@@ -152,7 +147,6 @@ func (c *serveCommand) buildNodeConfig(logger *slog.Logger) (node.Config, error)
 		Listen:             node.Addresses{OTLPGRPC: c.OTLPGRPC, OTLPHTTP: c.OTLPHTTP, API: c.API, Peer: c.Peer},
 		AdvertiseHost:      c.AdvertiseHost,
 		Seeds:              c.Seeds,
-		CreationDelay:      c.CreationDelay,
 		Settings:           c.getSettings(),
 		Limits:             c.getLimits(),
 		TagKeys:            parseList(c.TagKeys),

@@ -32,7 +32,6 @@ type Config struct {
 
 	// These fields are described in metadata.Config.
 	Seeds              []string
-	CreationDelay      time.Duration
 	Settings           model.Settings
 	Limits             model.Limits
 	TagKeys            []string

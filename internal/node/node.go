@@ -111,7 +111,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	}
 	n.startComponent("consensus", n.consensus.Run)
 	if n.metadata, err = metadata.New(metadata.Config{
-		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds, CreationDelay: n.CreationDelay,
+		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds,
 		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,
 		MaxSiblingCount: n.MaxSiblingCount, DurationThresholds: n.DurationThresholds, NonWaitingDisk: n.Host.Disk,
 		Consensus: n.consensus, Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,

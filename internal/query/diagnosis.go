@@ -60,9 +60,6 @@ func diagnoseWithoutQuorum(status *api.Status, state *metadata.State, hasLeader 
 			"Nodes %s have new addresses, and wait because they may still run at their previous ones.", waiting)
 	}
 	switch {
-	case len(status.Nodes) == 0:
-		addProblem(status, "Start the other nodes, and check this node's join addresses and log.",
-			"This node has never joined a cluster.")
 	case down == "" && hasLeader:
 		addProblem(status, "If this persists, check those nodes for full or stalled disks.",
 			"The metadata leader serves reads, but its replicas (%s) may be unable to write.",

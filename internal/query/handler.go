@@ -5,7 +5,7 @@
 //     aborts the connection, so that the client sees no end of the body.
 //   - Memory does not grow with the size of a group: records are read and written page by page.
 //   - A read reserves its memory from the node's read budget, and yields the processor to ingest.
-//   - The status and declare-lost routes need neither a quorum nor a node that has joined.
+//   - The status, cluster and declare-lost routes need neither a quorum nor a node that has joined.
 package query
 
 import (
@@ -57,6 +57,8 @@ type Metadata interface {
 	SetServiceLimit(ctx context.Context, change metadata.ServiceLimitChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
+	CreateCluster(ctx context.Context) error
+	WaitUntilJoined(ctx context.Context) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
 }
 
@@ -134,6 +136,7 @@ func (h *Handler) listRoutes() map[string]route {
 		"GET /api/v1/status":                              h.serveStatus,
 		"GET /api/v1/config":                              h.adaptGetter((*reader).getConfig),
 		"PATCH /api/v1/config":                            adaptCommand(h.changeConfig),
+		"POST /api/v1/cluster":                            h.createCluster,
 		"POST /api/v1/nodes/{action}":                     adaptCommand(h.changeNodes),
 		"GET /api/v1/services":                            h.adaptGetter((*reader).getServices),
 		"POST /api/v1/services/limit":                     adaptCommand(h.changeServiceLimit),

@@ -26,9 +26,13 @@ func (h *Handler) isLeaderServingReads(ctx context.Context) bool {
 }
 
 func (h *Handler) serveStatus(request *http.Request, output *responseStream) error {
+	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}, Notices: []api.Problem{}}
+	if len(h.config.Metadata.GetLastKnownState().Members) == 0 {
+		diagnoseMissingCluster(status, request.Host)
+		return output.appendJSON(status)
+	}
 	cluster, err := h.config.Metadata.GetClusterStatus(request.Context())
 	state := h.config.Metadata.GetLastKnownState()
-	status := &api.Status{Node: h.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}, Notices: []api.Problem{}}
 	status.FormatVersion = state.FormatVersion
 	if err != nil {
 		hasLeader := make(chan bool, 1)

@@ -47,6 +47,14 @@ type Cluster struct {
 // printed if t has failed.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	cluster := Prepare(t, options)
+	cluster.startUp()
+	return cluster
+}
+
+// Prepare is Start without running any node. Their data directories do not exist.
+func Prepare(t testing.TB, options Options) *Cluster {
+	t.Helper()
 	options.NodeCount = cmp.Or(options.NodeCount, localcluster.MinNodeCount)
 	options.Window = cmp.Or(options.Window, 2*time.Second)
 	options.Bucket = cmp.Or(options.Bucket, 5*time.Second)
@@ -69,8 +77,10 @@ func Start(t testing.TB, options Options) *Cluster {
 			fmt.Sprint("--lookback=", options.Lookback),
 		}, options.Flags...),
 	}}
+	for index := range options.NodeCount {
+		cluster.Nodes = append(cluster.Nodes, newNode(t, cluster.config.DescribeNode(index)))
+	}
 	t.Cleanup(cluster.cleanUp)
-	cluster.startUp()
 	return cluster
 }
 
@@ -155,7 +165,7 @@ func (c *Cluster) startUp() {
 	require.NoError(c.t, c.up.WaitUntil(ctx, func() bool {
 		manifest, err = localcluster.ReadManifest(c.config.DataDirectory)
 		// After Restart, the file of the previous run exists for a moment.
-		return err == nil && (len(c.Nodes) == 0 || manifest.Nodes[0].PID != c.Nodes[0].initialPID)
+		return err == nil && manifest.Nodes[0].PID != c.Nodes[0].initialPID
 	}), "flowdedup up did not write cluster.json")
 	c.Nodes = nil
 	for _, description := range manifest.Nodes {

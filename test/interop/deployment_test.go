@@ -67,7 +67,8 @@ func TestSystemdConfiguration(t *testing.T) {
 
 func TestHelmChart(t *testing.T) {
 	t.Parallel()
-	const chart, values = repositoryRoot + "/deploy/helm/flowdedup", "--set=image=flowdedup:1,credentialsSecret=secret"
+	const chart = repositoryRoot + "/deploy/helm/flowdedup"
+	const values = "--set=image=flowdedup:1,credentialsSecret=secret,adminSecret=admin"
 	runProgram(t, "", nil, "helm", "lint", "--strict", chart, values)
 	runProgram(t, "", nil, "helm", "lint", "--strict", chart, "--set=image=flowdedup:1,insecure=true")
 	output, err := exec.Command("helm", "template", chart, "--set=image=flowdedup:1").CombinedOutput()
@@ -89,6 +90,14 @@ func TestHelmChart(t *testing.T) {
 	for _, expected := range []string{"path: /rolloutz", "FLOWDEDUP_SERVE_ZONE", "topologySpreadConstraints"} {
 		require.Contains(t, string(renderTemplate("statefulset.yaml")), expected)
 	}
+
+	flags = regexp.MustCompile(`--\w\S+`).FindAllString(string(renderTemplate("init-job.yaml")), -1)
+	require.Contains(t, flags, "--if-not-exists")
+	result := harness.TryCommand(t, append([]string{"init"}, flags...)...)
+	require.Contains(t, result.Stderr, "/etc/flowdedup/credentials") // The flags are valid, and the directory is missing.
+	output, err = exec.Command("helm", "template", chart, "--is-upgrade", "--set=image=flowdedup:1,credentialsSecret=secret").Output()
+	require.NoError(t, err)
+	require.NotContains(t, string(output), "kind: Job")
 }
 
 // requireWorkingDemo runs the demo of binary in an empty directory until it has stored a flow.

@@ -46,6 +46,8 @@ type Cluster struct {
 	t        *testing.T
 	settings model.Settings
 	nodes    []*node.Node
+	// wasStarted is true from the first StartNodes on.
+	wasStarted bool
 	// stops is parallel to nodes. Each waits until its node has shut down.
 	stops []func()
 }
@@ -71,7 +73,7 @@ func New(t *testing.T, settings model.Settings) *Cluster {
 	return c
 }
 
-// StartNodes starts the nodes without waiting for them.
+// StartNodes starts the nodes without waiting for them. The first call creates the cluster, unless the disks have one.
 func (c *Cluster) StartNodes() {
 	c.nodes, c.stops = make([]*node.Node, len(c.Machines)), make([]func(), len(c.Machines))
 	c.StopNodes = func() {
@@ -83,6 +85,13 @@ func (c *Cluster) StartNodes() {
 	}
 	for index := range c.Machines {
 		c.startNode(index)
+	}
+	if !c.wasStarted {
+		c.wasStarted = true
+		client := c.NewClient(0)
+		var creation sync.WaitGroup
+		creation.Go(func() { _ = client.CreateCluster(c.t.Context(), nil) }) // After a failure, no node becomes ready.
+		c.t.Cleanup(creation.Wait)
 	}
 }
 

@@ -2,6 +2,10 @@
 image: ""
 # Required unless insecure is true: a Secret with the files of the node credential directory.
 credentialsSecret: ""
+# Required for init unless insecure is true: a Secret with the files of the admin credential directory.
+adminSecret: ""
+# `helm install` runs `flowdedup init`. A tool that renders every update as an installation needs false afterwards.
+init: true
 # Run without TLS and authentication.
 insecure: false
 

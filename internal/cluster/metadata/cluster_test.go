@@ -27,17 +27,18 @@ type testCluster struct {
 	*testing.T
 	world *simhost.World
 	nodes []*testNode
+	// isInitialized is false until the first start of a node, which then calls CreateCluster like an operator.
+	isInitialized bool
 }
 
 type testNode struct {
 	*Service
-	cluster       *testCluster
-	server        *simhost.Machine
-	self          Member
-	settings      model.Settings
-	seeds         []string
-	creationDelay time.Duration
-	editHost      func(*host.Host)
+	cluster  *testCluster
+	server   *simhost.Machine
+	self     Member
+	settings model.Settings
+	seeds    []string
+	editHost func(*host.Host)
 
 	spanCount *atomic.Uint64
 	// stop ends the process gracefully, and exited receives the result of Run.
@@ -90,7 +91,7 @@ func (n *testNode) start() {
 		groups.OpenGroup(consensus.GetShardGroup(shard), newMachine())
 	}
 	service, err := New(Config{
-		Host: system, Directory: "/data", Self: n.self, Seeds: n.seeds, CreationDelay: n.creationDelay,
+		Host: system, Directory: "/data", Self: n.self, Seeds: n.seeds,
 		Settings: n.settings, ExpectedNodeCount: len(t.nodes), Consensus: groups, Transport: peers, Logger: logger,
 		NonWaitingDisk: system.Disk,
 	})
@@ -111,10 +112,26 @@ func (n *testNode) start() {
 	stopGroups := startTask(func(ctx context.Context) { logger.Info("consensus stopped", "error", groups.Run(ctx)) })
 	stopService := startTask(func(ctx context.Context) { exited <- service.Run(ctx) })
 	n.Service, n.spanCount, n.exited = service, spanCount, exited
+	stopCreation := func() {}
+	if !t.isInitialized {
+		t.isInitialized = true
+		stopCreation = startTask(func(ctx context.Context) { _ = createCluster(ctx, service) })
+	}
 	n.stop = func() {
+		stopCreation()
 		stopService()
 		stopGroups()
 		stopTransport()
+	}
+}
+
+// createCluster repeats CreateCluster until its outcome is certain.
+func createCluster(ctx context.Context, service *Service) error {
+	for {
+		err := service.CreateCluster(ctx)
+		if err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, ErrRejected) || host.Sleep(ctx, retryDelay) != nil {
+			return err
+		}
 	}
 }
 

@@ -22,12 +22,8 @@ type Config struct {
 	Directory string
 	// Self describes this node. Options, IsDown and IsDraining are ignored.
 	Self Member
-	// Seeds lists peer addresses of the cluster. The nodes at the first three create the cluster, so
-	// these three must have the same first three entries. Other nodes need only one live seed.
+	// Seeds lists peer addresses of the cluster. One live seed suffices to join. creation.go has the rules for a new cluster.
 	Seeds []string
-	// CreationDelay is how long the first founder must have had no call from a member of a cluster before it creates one.
-	// In that time, a running cluster finds founders that have lost their disks.
-	CreationDelay time.Duration
 	// Settings holds the values that the operator specified. A zero field takes its default in a new
 	// cluster and the cluster's value otherwise. A conflicting value makes Run fail.
 	Settings model.Settings

@@ -14,7 +14,7 @@ func TestNewClusterRefusesAWindowThatLeavesNoTimeBeforeTheDeadline(t *testing.T)
 			node.settings.Window = 61 * time.Second
 			node.start()
 		}
-		require.ErrorContains(c, c.waitForExit(c.nodes[0]), "window 1m1s exceeds 1m0s")
+		require.ErrorContains(c, createCluster(c.newContext(), c.nodes[0].Service), "window 1m1s exceeds 1m0s")
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,12 +22,6 @@ const (
 	waitingLogInterval  = 10 * time.Second
 )
 
-// Cluster creation. The node at the first seed creates a cluster once all three founders have
-// answered, in one round, that they belong to none. It stores the record before it reveals it, and so
-// does every node that adopts it, before it starts a replica. A cluster that ever had a leader is
-// therefore known to two founders, and a founder with an emptied disk cannot create a second one.
-// If all three are emptied, the members that remain call them within Config.CreationDelay.
-
 func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*discoverResponse, error) {
 	if s.hasDamagedRecord && s.record.Load() == nil && request.Subject == "" {
 		if !request.IsWaiting && request.Version > 0 {
@@ -41,10 +34,8 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 		s.restoreCheck.callerAddress.Store(&request.Address)
 		return nil, errors.New("this node has not yet ruled out a restore of the cluster")
 	}
-	if request.IsCreator {
-		s.adoptionMutex.Lock()
-		defer s.adoptionMutex.Unlock()
-		s.creatorRequestCount.Add(1)
+	if request.ClusterID != 0 {
+		s.lastCallerAddress.Store(&request.Address)
 	}
 	if !request.IsWaiting && request.Version > max(s.getRecord().Version, s.GetState().Version) {
 		s.newerRecordAddress.Store(&request.Address)
@@ -52,7 +43,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 	response := &discoverResponse{
 		Self: s.config.Self, LatestFormat: model.LatestFormatVersion, Record: s.record.Load(),
 		InstanceID: s.config.Transport.GetClusterID(), moveStatus: s.getMoveStatus(), HasLeader: s.hasLeaderContact(),
-		JoinedAt: s.getJoinTime(), AddressSince: model.Time(s.addressSince.Load()), CopyVersion: s.getStartCopy().Version,
+		CopyVersion: s.getStartCopy().Version,
 	}
 	if request.Subject != "" {
 		s.answerRestoreCheck(request, response)
@@ -97,24 +88,24 @@ func (s *Service) listDiscoveryAddresses(record *clusterRecord, extraAddress *st
 	return slices.Compact(addresses)
 }
 
-func (s *Service) buildDiscoverRequest(record *clusterRecord, isCreator bool) *discoverRequest {
+func (s *Service) buildDiscoverRequest(record *clusterRecord) *discoverRequest {
 	return &discoverRequest{
 		Node: s.config.Self.Process.Node, Address: s.config.Self.Address,
-		ClusterID: record.Configuration.ClusterID, Version: record.Version, IsCreator: isCreator,
+		ClusterID: record.Configuration.ClusterID, Version: record.Version,
 		moveStatus: s.getMoveStatus(), CopyVersion: s.getStartCopy().Version,
 	}
 }
 
 // runDiscoveryRound asks listDiscoveryAddresses for their records.
-func (s *Service) runDiscoveryRound(ctx context.Context, isCreator bool) []*discoverResponse {
-	record, isLeader := s.getRecord(), s.leader.Load() != nil
-	request := s.buildDiscoverRequest(record, isCreator)
+func (s *Service) runDiscoveryRound(ctx context.Context) []*discoverResponse {
+	record := s.getRecord()
+	request := s.buildDiscoverRequest(record)
 	return callEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), peerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {
 				s.recordResponse(response, request.ClusterID)
-			} else if transport.IsClusterMismatch(err) && (isLeader || slices.Contains(s.config.Seeds, address)) {
+			} else if transport.IsClusterMismatch(err) && slices.Contains(s.config.Seeds, address) {
 				response, err = identifyMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, &discoverRequest{})
 			}
 			if err == nil {
@@ -152,31 +143,29 @@ func sampleAddresses(addresses []string) []string {
 	return addresses[:min(len(addresses), extraSeedCount)]
 }
 
-// findCluster returns once this node has stored the record of an existing or a new cluster.
+// findCluster returns once this node has stored the record of a cluster, which a peer or handleCreate supplies.
 func (s *Service) findCluster(ctx context.Context) error {
-	isCreator, loggedAt := false, time.Now()
+	var loggedAt time.Time
 	for delay := retryDelay / 4; ; delay = min(delay*5/4, rediscoveryInterval) {
-		requestCount := s.creatorRequestCount.Load()
-		responses := s.runDiscoveryRound(ctx, isCreator)
-		founders, missing := s.matchFounders(responses)
+		preparationCount := s.preparationCount.Load()
 		var err error
-		if members := s.selectSeedInstance(ctx, responses); len(members) > 0 {
-			err = s.adoptRecord(findNewestRecord(members), members[0], requestCount)
-		} else if isCreator && len(founders) == groupSize {
-			err = s.createCluster(founders)
+		if members := s.selectSeedInstance(ctx, s.runDiscoveryRound(ctx)); len(members) > 0 {
+			err = s.adoptRecord(findNewestRecord(members), members[0], preparationCount)
 		}
 		if err != nil || s.record.Load() != nil {
 			return err
 		}
-		isCreator = findNewestRecord(responses) == nil && len(founders) == groupSize &&
-			founders[0].Self.Process == s.config.Self.Process && s.config.Transport.GetUncalledTime() >= s.config.CreationDelay
-		if time.Since(loggedAt) > waitingLogInterval && len(founders) < groupSize {
+		if time.Since(loggedAt) > waitingLogInterval {
 			loggedAt = time.Now()
-			s.config.Logger.Warn("no seed belongs to a cluster, and creating one needs the first three seeds",
-				"seed_count", len(s.config.Seeds), "unreachable", missing)
+			s.config.Logger.Warn("waiting for a cluster: if it exists, start its nodes; only for a new installation, run "+
+				"`flowdedup init --api "+s.config.Self.APIAddress+"`", "seeds", s.listFounderAddresses())
 		}
-		if err := host.Sleep(ctx, delay); err != nil {
-			return err
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.isBound:
+			return nil
+		case <-time.After(delay):
 		}
 	}
 }
@@ -204,12 +193,12 @@ func findNewestRecord(responses []*discoverResponse) *clusterRecord {
 	return newest
 }
 
-// adoptRecord binds this node to record, unless it has told a creator that it has no cluster since
-// the round that found record began, when it had answered requestCount creator requests.
-func (s *Service) adoptRecord(record *clusterRecord, seed *discoverResponse, requestCount uint64) error {
+// adoptRecord binds this node to record, unless it has told a creator that it has no cluster since the round that found
+// record began, when s.preparationCount was preparationCount.
+func (s *Service) adoptRecord(record *clusterRecord, seed *discoverResponse, preparationCount uint64) error {
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
-	if s.creatorRequestCount.Load() != requestCount {
+	if s.preparationCount.Load() != preparationCount || s.record.Load() != nil {
 		return nil
 	}
 	if seed.IsNewFork {
@@ -232,67 +221,15 @@ func (s *Service) bindToCluster(record *clusterRecord, instanceID uint64, state 
 	}
 	s.setInstance(instanceID, state)
 	s.record.Store(record)
+	close(s.isBound)
 	return nil
-}
-
-func (s *Service) createCluster(founders []*discoverResponse) error {
-	configuration, err := s.config.buildConfiguration()
-	if err == nil {
-		err = checkNewWindow(configuration.Settings.Window)
-	}
-	if err != nil {
-		return err
-	}
-	record := &clusterRecord{Configuration: configuration}
-	group := &record.MetadataGroup
-	for _, response := range founders {
-		founder := &response.Self
-		record.Members = append(record.Members, founder)
-		record.Configuration.FormatVersion = min(record.Configuration.FormatVersion, resolveFormat(response.LatestFormat))
-		record.Configuration.Identity[0].SelectFormat(record.Configuration.FormatVersion)
-		if founder.Options != nil {
-			limits := &record.Configuration.Limits
-			limits.Retention = max(limits.Retention, founder.Options.Limits.Retention)
-		}
-		if slices.Contains(group.Desired, founder.Process.Node) {
-			return fmt.Errorf("two of the first three seeds %q have the node ID %q",
-				s.listFounderAddresses(), founder.Process.Node)
-		}
-		group.addFounder(founder)
-		group.Desired = append(group.Desired, founder.Process.Node)
-	}
-	group.Voters = sortNodes(group.Desired)
-	s.config.Logger.Info("creating a cluster", "founders", group.Desired)
-	return s.bindToCluster(record, record.Configuration.ClusterID, moveComplete)
-}
-
-// buildConfiguration returns the configuration of a cluster that this node would create.
-func (c *Config) buildConfiguration() (configuration, error) {
-	nodeCount := max(c.ExpectedNodeCount, len(c.Seeds))
-	settings, err := resolveSettings(c.Settings, nodeCount)
-	if err != nil {
-		return configuration{}, err
-	}
-	rules := &model.IdentityRules{TagKeys: c.TagKeys, NameRules: c.NameRules, DurationThresholds: c.DurationThresholds}
-	if c.MaxSiblingCount != nil {
-		rules.MaxSiblingCount = *c.MaxSiblingCount
-	}
-	if rules.TagKeys == nil {
-		rules.TagKeys = model.GetDefaultTagKeys()
-	}
-	limits, err := mergeLimits(getDefaultLimits(), c.Limits)
-	return configuration{
-		ClusterID: rand.Uint64() | 1, Settings: settings, Limits: limits,
-		Identity: model.IdentityHistory{rules}, ExpectedNodeCount: nodeCount, FormatVersion: model.LatestFormatVersion,
-	}, err
 }
 
 // rediscoverCluster updates the record from the peers. It finds a metadata group that has moved, and
 // stops a node that was declared lost before it can form a quorum with other lost nodes.
 func (s *Service) rediscoverCluster(ctx context.Context) error {
 	record := s.record.Load()
-	responses := s.runDiscoveryRound(ctx, false)
-	s.stopSecondCluster(ctx, responses)
+	responses := s.runDiscoveryRound(ctx)
 	responses = s.selectOwnCluster(responses)
 	if !s.followSeeds(responses) {
 		s.checkUnknownAddress(ctx, record)
@@ -336,9 +273,6 @@ func (s *Service) replaceRecord(record *clusterRecord) {
 // maintainRecord keeps the record current until ctx ends or shows that this node was removed.
 func (s *Service) maintainRecord(ctx context.Context) error {
 	for host.Sleep(ctx, rediscoveryInterval) == nil {
-		if err := s.secondClusterError.Load(); err != nil {
-			return err
-		}
 		state := s.GetState()
 		if state.Version > s.record.Load().Version {
 			s.replaceRecord(newClusterRecord(state))

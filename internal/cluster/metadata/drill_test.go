@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
-	"flowdedup/internal/platform/model"
 )
 
 func TestEmptiedNodeWhoseSeedsAreSilentJoinsNoDrill(t *testing.T) {
@@ -49,17 +48,6 @@ func TestEmptiedMemberOfAForkRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 	})
-}
-
-func TestEmptyNodeJoinsACallingForkOfFormatVersion4OnlyWithItsSeeds(t *testing.T) {
-	t.Parallel()
-	state := newTestState(t, 3)
-	state.FormatVersion = model.FormatVersion4
-	caller := &discoverResponse{Record: newClusterRecord(state), InstanceID: state.ClusterID + 1, Seeds: getCopySeeds()}
-	service := &Service{config: Config{Seeds: getCopySeeds()}}
-	require.True(t, service.isMemberOfInstance(t.Context(), caller))
-	service.config.Seeds[0] = "node0:1"
-	require.False(t, service.isMemberOfInstance(t.Context(), caller))
 }
 
 func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {

@@ -19,7 +19,6 @@ func (c *testCluster) emptyNodes(nodes ...*testNode) (restoreDisks func()) {
 	for _, node := range nodes {
 		snapshots[node], storeIDs[node] = node.server.TakeSnapshot(), node.self.Process.StoreID
 		node.wipeDisk()
-		node.creationDelay = 5 * time.Second
 	}
 	startWithoutWaiting(nodes...)
 	time.Sleep(time.Minute)

@@ -51,9 +51,6 @@ func (s *Service) GetInstance() Instance {
 
 // GetExcludingInstance returns the cluster that has made Run end. Its State is nil if Run had another cause.
 func (s *Service) GetExcludingInstance() Instance {
-	if first := s.secondClusterError.Load(); first != nil {
-		return Instance{first.InstanceID, first.Record.buildState()}
-	}
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	return Instance{s.config.Transport.GetClusterID(), s.history.excluding}
@@ -70,10 +67,13 @@ func (i Instance) newExclusion() *Exclusion {
 }
 
 // RemovalError is the ErrRemoved of New. Cluster has the state in the directory's record.
-type RemovalError struct{ Cluster Instance }
+type RemovalError struct {
+	Cluster Instance
+	reason  string
+}
 
-func (*RemovalError) Error() string { return ErrRemoved.Error() }
-func (*RemovalError) Unwrap() error { return ErrRemoved }
+func (e *RemovalError) Error() string { return e.reason }
+func (*RemovalError) Unwrap() error   { return ErrRemoved }
 
 // processHistory is protected by Service.updateMutex.
 type processHistory struct {
@@ -95,12 +95,6 @@ func (h *processHistory) recordState(state *State) {
 		}
 	}
 	h.registered = state
-}
-
-func (s *Service) getJoinTime() model.Time {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
-	return s.history.joinedAt
 }
 
 // fetchExcludingState follows the end of the membership with cause.
@@ -128,7 +122,7 @@ func (s *Service) GetExclusion() *Exclusion {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	h := &s.history
-	if h.registered == nil || h.excluding == nil || s.secondClusterError.Load() != nil {
+	if h.registered == nil || h.excluding == nil {
 		return nil
 	}
 	from := h.findSharedEnd(s.config.Self.getReplica())

@@ -135,6 +135,9 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *State) error {
 	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
+	if id := s.config.Transport.GetClusterID(); id != state.ClusterID {
+		request.Member.ForkID = id
+	}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation
 		if isFenced, err := s.checkPredecessor(ctx, previous); err != nil || !isFenced {

@@ -224,7 +224,6 @@ func (l *leader) runControlStep(ctx context.Context, next *State) {
 	}
 	l.steppedAt = now
 	l.controller.updateState(next, now)
-	l.controller.recordFork(next, l.config.Transport.GetClusterID())
 	l.pingOverdueMembers(ctx, next, now)
 	l.updateSilences(ctx, next)
 	l.confirmedTime.Add(l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength).Milliseconds())

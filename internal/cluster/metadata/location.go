@@ -34,8 +34,6 @@ type location struct {
 	InstanceID uint64
 	// Address is the node's peer address, or empty if it is unknown.
 	Address string
-	// AddressSince is the time of the first join at Address, or zero before it. Earlier releases omit it.
-	AddressSince model.Time `cbor:",omitempty"`
 	// Peers holds the addresses of the seeds and of the metadata group, in ascending order.
 	Peers []string
 	// MayBeUnlisted is true until the cluster is known to have listed the node as a member. Earlier releases omit it.
@@ -167,10 +165,6 @@ func (s *Service) confirmLocation() {
 func (s *Service) updateLocation(replacedIncarnations []uint64) {
 	current := s.getCurrentLocation(s.record.Load(), s.config.Transport.GetClusterID())
 	current.JoinedVersion, current.ReplacedIncarnations = s.GetState().Version, replacedIncarnations
-	if current.AddressSince = s.startLocation.AddressSince; current.AddressSince == 0 || s.hasMoved() {
-		current.AddressSince = s.GetTime()
-	}
-	s.addressSince.Store(int64(current.AddressSince))
 	s.storeJoinedLocation(current)
 }
 
@@ -329,11 +323,6 @@ func (s *Service) isMemberOfInstance(ctx context.Context, caller *discoverRespon
 	if instanceID == state.ClusterID || hasJoinedHere(state) {
 		return true
 	}
-	hasSameFounders := slices.Equal(caller.Seeds[:min(groupSize, len(caller.Seeds))], s.listFounderAddresses())
-	if state.FormatVersion < model.FormatVersion5 {
-		return hasSameFounders
-	}
 	state, err := s.fetchSnapshot(ctx, &caller.Self)
-	// A fork has no ForkID of a removed node, which callRemovedFounders calls as a seed.
-	return err == nil && (hasJoinedHere(state) || hasSameFounders && state.isRemoved(s.config.Self.Process.Node))
+	return err == nil && hasJoinedHere(state)
 }

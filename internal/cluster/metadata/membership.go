@@ -66,7 +66,7 @@ func (s *State) registerMember(request *registration) error {
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
 		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
 		member.IsDown = s.Evictions[node] != nil
-		if member.Address == previous.Address {
+		if member.ForkID == 0 && member.Address == previous.Address { // A node of format version 5 does not set it.
 			member.ForkID = previous.ForkID
 		}
 		for id := range s.Streams {

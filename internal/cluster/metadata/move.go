@@ -103,7 +103,7 @@ func (s *Service) waitForMove(ctx context.Context) error {
 }
 
 func (s *Service) collectMoveEvidence(ctx context.Context) *moveEvidence {
-	responses := s.runDiscoveryRound(ctx, false)
+	responses := s.runDiscoveryRound(ctx)
 	evidence := &moveEvidence{responses: s.selectOwnCluster(responses)}
 	for _, founder := range s.listFounderResponses(responses) {
 		if founder.Record == nil {
@@ -269,4 +269,12 @@ func (s *Service) checkPredecessor(ctx context.Context, previous *Member) (isFen
 	}
 	isSilent, err := s.checkNotRunningAt(ctx, previous.Address)
 	return !isSilent || previous.IsDown, err
+}
+
+func (s *Service) identifyMember(ctx context.Context, member *Member) (*discoverResponse, error) {
+	response, err := identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
+	if err == nil {
+		response.calledAddress = member.Address
+	}
+	return response, err
 }

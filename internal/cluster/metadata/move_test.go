@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // copyNodes returns unstarted nodes on the machines copy0, copy1 and so on, with the present disks of originals.
@@ -231,67 +229,12 @@ func TestEmptiedFoundersRejoinTheRunningCluster(t *testing.T) {
 				time.Sleep(downTime)
 				for _, founder := range nodes[:3] {
 					founder.wipeDisk()
-					founder.creationDelay = 5 * time.Second
 				}
 				c.startNodes(nodes[:3]...)
 				require.Equal(c, nodes[3].GetState().ClusterID, nodes[0].GetState().ClusterID)
 			})
 		})
 	}
-}
-
-// startCutOffEmptyFounders moves the metadata group away from the founders, and runs them with empty disks.
-func (c *testCluster) startCutOffEmptyFounders() {
-	c.moveMetadataGroup()
-	c.startSecondCluster()
-}
-
-func (c *testCluster) startSecondCluster() {
-	c.crashNodes(c.nodes[:3]...)
-	for _, founder := range c.nodes[:3] {
-		for _, other := range c.nodes[3:] {
-			c.world.Partition(founder.server, other.server)
-		}
-		founder.wipeDisk()
-		founder.creationDelay = 5 * time.Second
-		founder.start()
-	}
-	time.Sleep(30 * time.Second)
-}
-
-func (c *testCluster) checkNoSecondCluster() error {
-	if c.nodes[0].HasLease() && c.nodes[0].GetState().ClusterID != c.nodes[3].GetState().ClusterID {
-		return errors.New("the founders accept spans as a second cluster")
-	}
-	return nil
-}
-
-func TestEmptiedFoundersThatAreCutOffCreateNoCluster(t *testing.T) {
-	t.Parallel()
-	runMoveTest(t, 6, func(c *testCluster, _ []*testNode) {
-		c.startCutOffEmptyFounders()
-		knownissues.ExpectFailure(c, c.checkNoSecondCluster())
-	})
-}
-
-func TestEmptiedFoundersThatAreCutOffRejoinTheRunningCluster(t *testing.T) {
-	t.Parallel()
-	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
-		c.startCutOffEmptyFounders()
-		arrival := nodes[0].GetTime()
-		c.world.Heal()
-		time.Sleep(time.Minute)
-		require.NoError(c, c.checkNoSecondCluster())
-		require.Len(c, nodes[3].GetState().Losses, 1)
-		require.True(c, nodes[3].GetState().Losses[0].Contains(arrival))
-		for _, founder := range nodes[:3] {
-			require.ErrorContains(c, c.waitForExit(founder), "second cluster")
-			c.crashNodes(founder)
-			founder.wipeDisk()
-		}
-		c.startNodes(nodes[:3]...)
-		require.Equal(c, nodes[3].GetState().ClusterID, nodes[0].GetState().ClusterID)
-	})
 }
 
 func TestRestoreSucceedsWithAnyOrderOfSeeds(t *testing.T) {

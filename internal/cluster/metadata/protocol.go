@@ -53,8 +53,6 @@ type discoverRequest struct {
 	Node               model.NodeID
 	Address            string
 	ClusterID, Version uint64
-	// IsCreator is true if the caller creates a cluster unless a response names one.
-	IsCreator bool
 	moveStatus
 	// Subject is the caller of identifyPeers, and WithheldVersion that of its record once it has found an earlier node.
 	Subject         model.NodeID `cbor:",omitempty"`
@@ -81,10 +79,6 @@ type discoverResponse struct {
 	IsWithholding bool                `cbor:",omitempty"`
 	// IsCheckCancelled is restoreCheck.isCancelled, for a request with a Subject.
 	IsCheckCancelled bool `cbor:",omitempty"`
-	// JoinedAt precedes the first request that the process has acknowledged. It is zero until the process is registered.
-	JoinedAt model.Time `cbor:",omitempty"`
-	// AddressSince is that of the node's location. It is zero until the process has joined.
-	AddressSince model.Time `cbor:",omitempty"`
 	// CopyVersion is the Version of the response to stateCopyMethod.
 	CopyVersion uint64 `cbor:",omitempty"`
 
@@ -264,7 +258,8 @@ func listAddresses(members []*Member) []string {
 
 func (s *Service) registerHandlers() {
 	discoverMethod.Handle(s.config.Transport, s.handleDiscover)
-	stopSecondClusterMethod.Handle(s.config.Transport, s.handleStopSecondCluster)
+	createMethod.Handle(s.config.Transport, s.handleCreate)
+	prepareCreationMethod.Handle(s.config.Transport, s.prepareCreation)
 	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
 		mayBeSuspended := s.clock.getWallGain() >= minSuspensionDuration // It must precede the reading.
 		response := &pingResponse{

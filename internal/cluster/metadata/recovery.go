@@ -153,15 +153,12 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		if err := s.cancelRestoreChecks(ctx, nodes); err != nil {
 			return err
 		}
-		s.runDiscoveryRound(ctx, false) // It finds the members that have just moved.
+		s.runDiscoveryRound(ctx) // It finds the members that have just moved.
 	}
 	moved, hasOnlyCopy := s.listAnnouncements(), s.GetState().Version == 0 && s.startCopy.Load() != nil
 	if err := s.recoverMetadataGroup(ctx, nodes); errors.Is(err, errNodeRunning) {
 		return s.restartBlockedGroups(ctx, nodes, err)
 	} else if err != nil {
-		return err
-	}
-	if err := s.waitForSecondClusterExit(ctx, nodes); err != nil {
 		return err
 	}
 	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {

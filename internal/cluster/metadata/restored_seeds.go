@@ -45,9 +45,6 @@ type storedRegistration struct {
 func (s *Service) checkRestoredSeeds(ctx context.Context) error {
 	var earlierNodes []model.NodeID
 	for delay, loggedAt := retryDelay/4, time.Now(); ; delay = min(delay*5/4, rediscoveryInterval) {
-		if err := s.secondClusterError.Load(); err != nil {
-			return err
-		}
 		responses := s.identifyPeers(ctx, len(earlierNodes) > 0)
 		if err := s.checkRestoredLeader(ctx, responses); err != nil {
 			return err
@@ -164,7 +161,7 @@ func (s *Service) cancelRestoreChecks(ctx context.Context, lost []model.NodeID) 
 		if !s.isRecordWithheld.Load() && !slices.ContainsFunc(s.identifyPeers(ctx, false), isWithholding) {
 			break
 		}
-		s.runDiscoveryRound(ctx, false) // It sets restoreCheck.callerAddress on the peers.
+		s.runDiscoveryRound(ctx) // It sets restoreCheck.callerAddress on the peers.
 		if err := host.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}

@@ -60,20 +60,21 @@ type Service struct {
 	// hasDamagedRecord is true if the directory belongs to a cluster although record was nil at the start.
 	hasDamagedRecord bool
 	// adoptionMutex orders the first assignment of record with the answers to a creator.
-	adoptionMutex       sync.Mutex
-	creatorRequestCount atomic.Uint64
+	adoptionMutex    sync.Mutex
+	preparationCount atomic.Uint64
+	// isBound is closed at that assignment, unless New has made it.
+	isBound chan struct{}
+	// isCreating is true while handleCreate runs.
+	isCreating atomic.Bool
+	// lastCallerAddress is that of the last discovery caller that belongs to a cluster.
+	lastCallerAddress atomic.Pointer[string]
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
 	// joinedLocation is the last location that this process has stored since it joined.
 	joinedLocation location
-	// addressSince is joinedLocation.AddressSince, for other goroutines.
-	addressSince atomic.Int64
 	// isRecordWithheld is true until checkRestoredSeeds has passed.
 	isRecordWithheld atomic.Bool
 	restoreCheck     restoreCheck
-	// secondClusterError ends Run once it is set.
-	secondClusterError atomic.Pointer[secondClusterError]
-	stopFileMutex      sync.Mutex
 	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
 	replacedIncarnation uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.
@@ -126,7 +127,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(),
-		joined: make(chan struct{}), removed: make(chan struct{}),
+		joined: make(chan struct{}), removed: make(chan struct{}), isBound: make(chan struct{}),
 		refusals: refusalRecorder{fileLock: semaphore.NewWeighted(1)},
 	}
 	s.announcements.entries = map[model.NodeID]announcement{}
@@ -134,9 +135,9 @@ func New(config Config) (*Service, error) {
 	record, err := s.loadRecord()
 	if record != nil {
 		if err = s.checkRecord(record); err == nil {
-			err = s.loadLocation(record)
+			err = cmp.Or(s.checkSecondClusterStop(record), s.loadLocation(record))
 		} else if errors.Is(err, ErrRemoved) && s.loadLocation(record) == nil {
-			err = &RemovalError{Instance{s.startLocation.InstanceID, record.buildState()}}
+			err = &RemovalError{Instance{s.startLocation.InstanceID, record.buildState()}, err.Error()}
 		}
 	}
 	if err != nil {
@@ -144,9 +145,6 @@ func New(config Config) (*Service, error) {
 	}
 	s.record.Store(record)
 	s.isRecordWithheld.Store(record != nil)
-	if err := s.loadStop(); err != nil {
-		return nil, err
-	}
 	s.loadRefusals()
 	s.loadStateCopy()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
@@ -166,7 +164,7 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run creates or joins the cluster and follows the metadata until ctx ends, then returns nil.
+// Run joins the cluster and follows the metadata until ctx ends, then returns nil.
 // Config.Consensus and Config.Transport must run until it has returned.
 func (s *Service) Run(ctx context.Context) error {
 	err := s.discoverCluster(ctx)
@@ -198,7 +196,6 @@ func (s *Service) runMembership(ctx context.Context) error {
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
 	tasks.Go(func() error { return s.maintainStateCopy(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
-	tasks.Go(func() error { return s.watchRemovedFounders(ctx) })
 	for _, runTask := range []func(context.Context){s.probePeers, s.recordResolvedAddresses, s.watchIsolation} {
 		tasks.Go(func() error {
 			if s.WaitUntilJoined(ctx) == nil {

@@ -193,7 +193,7 @@ func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []
 		stored.MetadataGroup.Voters = nil // forceGroup then needs every member, any of which may have a newer copy.
 	}
 	// The restarted members know only the lost nodes. This call makes them ask this node, and end checkRestoredSeeds.
-	request := s.buildDiscoverRequest(s.getRecord(), false)
+	request := s.buildDiscoverRequest(s.getRecord())
 	callEach(ctx, s.locateMembers(stored).listMembers(), peerCallTimeout,
 		func(ctx context.Context, member *Member) (*discoverResponse, error) {
 			return discoverMethod.Call(ctx, s.config.Transport, member.GetPeer(), request)

@@ -131,9 +131,6 @@ func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, err
 	if err := cmp.Or(t.checkAddressee(request), t.checkCaller(ctx, request.method)); err != nil {
 		return nil, err
 	}
-	if request.clusterID != 0 && t.clusterID.Load() == 0 {
-		t.calledAt.Store(int64(time.Since(t.startTime)))
-	}
 	registered, _ := t.handlers.Load(request.method)
 	handle, ok := registered.(handler)
 	if !ok {

@@ -38,8 +38,6 @@ type Transport struct {
 	handlers  sync.Map // method ID to handler
 
 	isDiscoveryOnly atomic.Bool
-	// calledAt is the time after startTime of the last call with a cluster ID while this node had none.
-	calledAt atomic.Int64
 
 	gate                            *priority.Gate
 	bulkMethods, cancellableMethods sync.Map // sets of method IDs
@@ -87,11 +85,6 @@ func (t *Transport) GetClusterID() uint64 { return t.clusterID.Load() }
 
 // SetDiscoveryOnly makes all calls from and to this node fail, except those of a Method with IsDiscovery.
 func (t *Transport) SetDiscoveryOnly(isDiscoveryOnly bool) { t.isDiscoveryOnly.Store(isDiscoveryOnly) }
-
-// GetUncalledTime returns how long no member of a cluster has called this node. It is valid until SetClusterID.
-func (t *Transport) GetUncalledTime() time.Duration {
-	return time.Since(t.startTime) - time.Duration(t.calledAt.Load())
-}
 
 // IsClusterMismatch reports whether err is the error of a call to a node with another cluster ID.
 func IsClusterMismatch(err error) bool {

@@ -1,15 +1,20 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/query/api"
 )
 
 // Cluster is a running local cluster. It does not restart a node that exits.
@@ -55,32 +60,30 @@ func (c *Cluster) startNodes(ctx context.Context, config Config) error {
 	if err := checkPorts(ctx, config); err != nil {
 		return err
 	}
-	var variables []string
-	existingCount := config.CountExistingNodes()
-	if existingCount == 0 {
-		variables = []string{"FLOWDEDUP_SERVE_CREATION_DELAY=0s"} // No earlier cluster can be running.
-	}
+	existingCount, isNew := config.CountExistingNodes(), true
 	for index := range config.NodeCount {
 		node := config.DescribeNode(index)
 		if _, err := os.Stat(filepath.Join(node.DataDirectory, recordName)); err != nil {
 			node = config.describeNode(index, max(MinNodeCount, existingCount)) // The founders may have been removed.
+		} else {
+			isNew = false
 		}
-		process, err := StartProcess(node.Argv, node.LogFile, variables...)
+		process, err := StartProcess(node.Argv, node.LogFile)
 		if err != nil {
 			return fmt.Errorf("start %s: %w", node.ID, err)
 		}
 		node.PID = process.Pid
 		c.Nodes, c.Processes = append(c.Nodes, node), append(c.Processes, process)
 	}
-	if err := c.waitUntilReady(ctx); err != nil {
+	if err := c.waitUntilReady(ctx, isNew); err != nil {
 		return err
 	}
 	return writeManifest(c.dataDirectory, c.Manifest)
 }
 
-// waitUntilReady drops the nodes that the cluster has removed. It fails as soon as any other node exits, because the
-// rest may wait for that node.
-func (c *Cluster) waitUntilReady(ctx context.Context) error {
+// waitUntilReady creates the cluster if isNew, and drops the nodes that it has removed. It fails as soon as any other
+// node exits, because the rest may wait for that node.
+func (c *Cluster) waitUntilReady(ctx context.Context, isNew bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c.WatchExits(ctx, func(node Node, process *Process) {
@@ -88,6 +91,11 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 			cancel(fmt.Errorf("start %s: %s", node.ID, process.DescribeExit()))
 		}
 	})
+	if isNew {
+		if err := c.Nodes[0].createCluster(ctx); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
 	var nodes []Node
 	var processes []*Process
 	for index, node := range c.Nodes {
@@ -104,6 +112,21 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	}
 	c.Nodes, c.Processes = nodes, processes
 	return nil
+}
+
+// createCluster also succeeds if the response to an earlier attempt was lost, and with a release of format version 5 or
+// earlier, which lacks the route and creates its cluster by itself.
+func (n Node) createCluster(ctx context.Context) error {
+	client := api.NewClient(n.API)
+	if n.tls != nil {
+		client = api.NewTLSClient(n.API, n.tls, "")
+	}
+	err := client.CreateCluster(ctx, nil)
+	failure, hasAnswered := errors.AsType[*api.Error](err)
+	if hasAnswered && (failure.StatusCode == http.StatusConflict || failure.StatusCode == http.StatusMethodNotAllowed) {
+		return nil
+	}
+	return err
 }
 
 // WatchExits calls report, on another goroutine, for each node that exits before ctx ends.

@@ -63,7 +63,7 @@ type Config struct {
 	ServeFlags []string
 	// Launchers are prepended to it, by node index. Each starts with an absolute path, and must exec its arguments.
 	Launchers map[int][]string
-	// TLS configures the readiness probes if ServeFlags give the nodes credentials.
+	// TLS needs the admin right if ServeFlags give the nodes credentials.
 	TLS *tls.Config
 }
 

@@ -31,16 +31,14 @@ type Process struct {
 	exitError error
 }
 
-// StartProcess runs argv, and appends its standard output and standard error to logFile. variables are
-// added to its environment.
-func StartProcess(argv []string, logFile string, variables ...string) (*Process, error) {
+// StartProcess runs argv, and appends its standard output and standard error to logFile.
+func StartProcess(argv []string, logFile string) (*Process, error) {
 	output, err := os.OpenFile(logFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer output.Close()
 	command := &exec.Cmd{Path: argv[0], Args: argv, Stdout: output, Stderr: output, SysProcAttr: getChildAttributes()}
-	command.Env = append(os.Environ(), variables...)
 	if err := command.Start(); err != nil {
 		return nil, err
 	}

@@ -257,6 +257,15 @@ paths:
           description: The settings after the change.
           content: {application/json: {schema: {$ref: "#/components/schemas/Config"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster:
+    post:
+      operationId: createCluster
+      summary: Create a cluster from the node's seeds. 409 if one of them has or reaches a cluster, 503 if one is silent.
+      responses:
+        "200":
+          description: This request has created the cluster.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{action}:
     post:
       operationId: changeNodes

@@ -100,8 +100,15 @@ func startCluster(parameters scenario, logger *slog.Logger) *cluster {
 	c.clientNetwork = c.world.GetMachine("client").Start().Network
 	c.processors, reportWork = map[uint16]*processor{}, c.runWork
 	setPanicHandler(c.handlePanic)
-	for range c.NodeCount {
-		c.addServer()
+	for index := range c.NodeCount {
+		added := c.addServer()
+		if index == 0 {
+			go func() {
+				if err := added.client.CreateCluster(context.Background(), nil); err != nil {
+					failRun("cannot create the cluster: %v", err)
+				}
+			}()
+		}
 		time.Sleep(rand.N(min(100*time.Millisecond, 5*time.Second/time.Duration(c.NodeCount))))
 	}
 	c.unreliable = drawElement(c.servers...)

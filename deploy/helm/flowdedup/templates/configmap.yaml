@@ -1,5 +1,6 @@
 {{- $seeds := list }}
-{{- range until 3 }}
+{{- /* `flowdedup init` asks every seed, so it finds a cluster on any volume of an earlier installation. */}}
+{{- range until (int .Values.replicas) }}
 {{- $seeds = append $seeds (printf "%s-%d.%s:4383" $.Release.Name . (include "flowdedup.domain" $)) }}
 {{- end }}
 {{- $config := dict "seeds" $seeds "data-dir" "/var/lib/flowdedup/data" "expected-nodes" .Values.replicas }}

@@ -7,7 +7,7 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.replicas }}
-  # No node is ready until three have started.
+  # No node is ready until the cluster exists, and `flowdedup init` needs all of them.
   podManagementPolicy: Parallel
   # A ready node gets this time to take its partitions back. Some versions of Kubernetes ignore it under Parallel.
   minReadySeconds: 30

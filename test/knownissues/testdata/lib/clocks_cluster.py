@@ -229,6 +229,7 @@ class Cluster:
         for index, node in enumerate(nodes):
             node.set_wall_offset((wall_offsets or {}).get(index, 0))
             node.start_process()
+        nodes[0].require_command("init")
         for node in nodes:
             node.wait_until_ready()
         nodes[0].require_command("status", "--wait")

@@ -93,6 +93,7 @@ class Cluster:
     def __enter__(self) -> Self:
         for index in range(self.node_count):
             self.start_node(index)
+        wait_until(lambda: self.call_api(0, "/api/v1/cluster", "POST")[0] in (200, 409), 60)
         if not wait_until(lambda: all(self.call_api(index, "/readyz")[0] == 200 for index in range(self.node_count)), 60):
             self.__exit__()
             raise RuntimeError("the cluster is not ready after 60 s")

@@ -188,6 +188,7 @@ class Cluster:
 
     def start_nodes(self, node_count: int, **keywords: Any) -> list[Any]:
         nodes = [self.add_node(f"n{index}", index, **keywords).start_process() for index in range(node_count)]
+        nodes[0].require_command("init")
         for node in nodes:
             node.wait_until_ready()
         nodes[0].require_command("status", "--wait")

@@ -83,6 +83,7 @@ class Cluster:
         try:
             for index in range(self.node_count):
                 self.start_node(index)
+            wait_until(lambda: self.run_command("init", "--if-not-exists")[0] == 0, 60, "creation of the cluster")
             wait_until(lambda: all(self.call_node(index, "GET", "/readyz")[0] == 200 for index in range(self.node_count)), 60, "readiness")
             wait_until(lambda: self.get_json("/status")["health"] == "ok", 60, "health ok")
         except BaseException:

@@ -54,6 +54,7 @@ class Cluster:
     def __enter__(self) -> Self:
         for index in range(self.node_count):
             self.start_node(index)
+        subprocess.run([os.environ["FLOWDEDUP"], "init", f"--api={self.get_address(0, 2)}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         threading.Thread(target=self.monitor_memory, daemon=True).start()
         if not self.wait_until_ready(60):
             self.__exit__()

@@ -1,0 +1,37 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/query/api"
+)
+
+// joinTimeout limits the wait for this node's join after it has created a cluster.
+const joinTimeout = 5 * time.Second
+
+func (h *Handler) createCluster(request *http.Request, output *responseStream) error {
+	err := h.config.Metadata.CreateCluster(request.Context())
+	if errors.Is(err, metadata.ErrClusterExists) {
+		return newError(http.StatusConflict, "%v", err)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), joinTimeout)
+	defer cancel()
+	_ = h.config.Metadata.WaitUntilJoined(ctx) // The cluster exists in any case, and `status` explains a delay.
+	return output.appendJSON(struct{}{})
+}
+
+// diagnoseMissingCluster completes the status of a node that belongs to no cluster, and has its API at address.
+func diagnoseMissingCluster(status *api.Status, address string) {
+	status.Health = api.HealthUnavailable
+	status.Summary = "Node " + string(status.Node) + " belongs to no cluster yet, and accepts no spans."
+	addProblem(status, "If the cluster exists, start its nodes, or make one of them a seed of this node. "+
+		"Only for a new installation, start all seeds and run `flowdedup init --api "+address+"`.",
+		"This node waits until it finds a cluster through its seeds.")
+}
