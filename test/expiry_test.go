@@ -61,13 +61,7 @@ func TestUpgradeRecordsTheOptionsOfEveryNode(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{
 		Executable: harness.Releases[0].BuildBinary(t), Flags: []string{"--retention=30d"},
 	})
-	// The first node is the preferred metadata leader, which drops the options of the others.
-	for _, node := range []*harness.Node{cluster.Nodes[1], cluster.Nodes[2], cluster.Nodes[0]} {
-		node.Stop()
-		node.Argv[0] = harness.GetBinary(t)
-		node.Restart()
-		harness.RunCommand(t, "status", "--wait", "--api", node.API)
-	}
+	(&upgrade{t: t, Cluster: cluster}).migrateCluster()
 	node := cluster.Nodes[1]
 	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=1d")
 	harness.WaitUntil(t, func(ctx context.Context) error {

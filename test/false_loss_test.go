@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -35,30 +34,4 @@ func TestRestartBeforeDeclareLostMarksNoLaterBucket(t *testing.T) {
 		}
 		knownissues.ExpectFailure(t, failure)
 	})
-}
-
-func TestRestartBeforeDeclareLostMarksNoLaterBucketAtFormatVersion4(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{Executable: harness.Releases[1].BuildBinary(t)})
-	// The second node is never upgraded, so the format version stays 4.
-	survivors, lostNode := c.Nodes[:2], c.Nodes[2]
-	(&upgrade{t: t, Cluster: c}).replaceBinary(survivors[0], harness.GetBinary(t))
-	lostNode.Kill()
-	c.WaitUntilSealed(c.WaitForNextBucket())
-	survivors[0].SendSpans(harness.Span{Trace: harness.NewTraceID(1)})
-	for _, node := range survivors {
-		node.Kill()
-	}
-	stoppedAt := time.Now()
-	for _, node := range survivors {
-		node.Start()
-	}
-	harness.WaitUntil(t, func(ctx context.Context) error {
-		return survivors[0].Client.ChangeNodes(ctx, api.DeclareNodesLost, lostNode.ID)
-	})
-	var failure error
-	if bucket := c.WaitUntilSealed(stoppedAt); bucket.MayHaveLostSpans {
-		failure = fmt.Errorf("the bucket of %s is marked, although it began after the node had stopped", bucket.Start)
-	}
-	knownissues.ExpectFailure(t, failure)
 }

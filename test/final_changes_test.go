@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 	"flowdedup/test/knownissues"
@@ -21,10 +20,7 @@ func TestFinalChangesOfFormatVersion3StayEqualWhenAFlowRecurs(t *testing.T) {
 	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: harness.Releases[0].BuildBinary(t)})}
 	u.WaitUntilSealed(u.Nodes[0].SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "baseline"}))
 	bucket := u.WaitUntilSealed(sendOrphan(u.Cluster, 2, "flow", ptrace.SpanKindServer))
-	for _, node := range u.Nodes {
-		u.replaceBinary(node, harness.GetBinary(t))
-	}
-	u.requireFormatVersion(model.LatestFormatVersion)
+	u.migrateCluster()
 	u.WaitUntilSealed(time.Now())
 	readChanges := func() (changes *api.Changes) {
 		harness.WaitUntil(t, func(ctx context.Context) (err error) {

@@ -9,9 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/query/api"
-	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
 )
 
@@ -41,16 +39,4 @@ func TestTracesThatShareALargeResourceAreStored(t *testing.T) {
 		require.Equal(t, http.StatusOK, statusCode)
 		require.Equal(t, 8, strings.Count(body, value))
 	})
-}
-
-func TestLargeSharedResourceIsRefusedWhileAReleaseCouldNotReadIt(t *testing.T) {
-	t.Parallel()
-	release := harness.Releases[len(harness.Releases)-1]
-	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: release.BuildBinary(t)})}
-	u.replaceBinary(u.Nodes[1], harness.GetBinary(t))
-	traces, _ := buildSharedResource()
-	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
-	require.NoError(t, err)
-	_, err = localcluster.PostTraces(t.Context(), http.DefaultClient.Do, u.Nodes[1].OTLPHTTP, body)
-	require.ErrorContains(t, err, "when copied to each trace")
 }

@@ -31,12 +31,9 @@ func TestFlowWithAnExternalParentIsNewOnceAfterAnUpgradeFromVersion3(t *testing.
 	}
 	first := sendFlows(names[0])
 	last := sendFlows(names[1])
-	u.replaceBinary(u.Nodes[0], harness.GetBinary(t))
-	u.replaceBinary(u.Nodes[1], harness.GetBinary(t))
 	u.WaitUntilSealed(last)
 	u.WaitForNextBucket()
-	u.replaceBinary(u.Nodes[2], harness.GetBinary(t))
-	u.requireFormatVersion(model.LatestFormatVersion)
+	u.migrateCluster()
 	sendFlows(names[0])
 	for range 2 {
 		u.WaitForNextBucket()
@@ -64,10 +61,7 @@ func TestFlowAfterAFragmentIsNewAtFormatVersion4(t *testing.T) {
 	before := u.ReadSealedRecords(first, last)
 	require.Len(t, before, 2)
 	require.Equal(t, before[0].Fingerprint, before[1].Fingerprint)
-	for _, node := range u.Nodes {
-		u.replaceBinary(node, harness.GetBinary(t))
-	}
-	u.requireFormatVersion(model.LatestFormatVersion)
+	u.migrateCluster()
 	u.WaitUntilSealed(time.Now())
 	for traceNumber, unmarkedCount := 3, 0; unmarkedCount < 2; traceNumber++ {
 		require.Less(t, traceNumber, 20, "the records after the upgrade stay marked")
@@ -101,11 +95,8 @@ func TestFlowAfterAFragmentIsNewOnceIfItRecursInTheBucketOfTheUpgrade(t *testing
 	first := sendOrphan(u.Cluster, 1, "fragment", ptrace.SpanKindInternal)
 	last := sendOrphan(u.Cluster, 2, "announced", ptrace.SpanKindServer)
 	u.WaitUntilSealed(last)
-	u.replaceBinary(u.Nodes[0], harness.GetBinary(t))
-	u.replaceBinary(u.Nodes[1], harness.GetBinary(t))
 	u.WaitForNextBucket()
-	u.replaceBinary(u.Nodes[2], harness.GetBinary(t))
-	u.requireFormatVersion(model.LatestFormatVersion)
+	u.migrateCluster()
 	for traceNumber, unmarkedCount := 3, 0; unmarkedCount < 2; traceNumber += 2 {
 		require.Less(t, traceNumber, 40, "the records after the upgrade stay marked")
 		sendOrphan(u.Cluster, traceNumber, "fragment", ptrace.SpanKindServer)

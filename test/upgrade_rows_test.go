@@ -37,15 +37,7 @@ type rowComparison struct {
 // change of leader otherwise gives one release a state that it misreads.
 func TestReleasesWriteEqualRegistryRows(t *testing.T) {
 	t.Parallel()
-	for _, release := range harness.Releases {
-		t.Run(release.Commit, func(t *testing.T) {
-			t.Parallel()
-			compareRegistryRows(t, release)
-		})
-	}
-}
-
-func compareRegistryRows(t *testing.T, release harness.Release) {
+	release := harness.PreviousRelease
 	backend := httptest.NewServer(&exportBackend{deliveries: map[model.TraceID][]map[string]any{}})
 	t.Cleanup(backend.Close)
 	c := &rowComparison{random: rand.New(rand.NewPCG(1, 1)), comparedTables: map[byte]bool{}}

@@ -33,15 +33,7 @@ type upgrade struct {
 
 func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	t.Parallel()
-	for _, release := range harness.Releases {
-		t.Run(release.Commit, func(t *testing.T) {
-			t.Parallel()
-			runRollingUpgrade(t, release)
-		})
-	}
-}
-
-func runRollingUpgrade(t *testing.T, release harness.Release) {
+	release := harness.PreviousRelease
 	oldBinary, newBinary := release.BuildBinary(t), harness.GetBinary(t)
 	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: oldBinary, IsCPUIntensive: true})}
 	u.load = u.StartLoad(func(config *loadgen.Config, _ *verify.Config) {
@@ -53,9 +45,6 @@ func runRollingUpgrade(t *testing.T, release harness.Release) {
 	u.replaceBinary(u.Nodes[1], newBinary)
 	u.checkNewBucket()
 	u.requireFormatVersion(release.FormatVersion)
-	if release.FormatVersion == model.FormatVersion3 {
-		u.requireRefusalOfVersion4Settings()
-	}
 
 	// The old nodes take over from the new one, which then returns with the old binary.
 	u.Nodes[1].Kill()
@@ -68,7 +57,7 @@ func runRollingUpgrade(t *testing.T, release harness.Release) {
 	u.Nodes[2].Stop()
 	u.WaitUntilSealed(u.load.WaitForAcknowledgements(u.Nodes[0], u.Nodes[1]))
 	u.requireFormatVersion(release.FormatVersion)
-	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 5: node-2.")
+	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 6: node-2.")
 
 	u.replaceBinary(u.Nodes[2], newBinary)
 	u.requireFormatVersion(model.LatestFormatVersion)
@@ -86,23 +75,20 @@ func runRollingUpgrade(t *testing.T, release harness.Release) {
 	node := u.Nodes[2]
 	node.Stop()
 	node.Argv[0] = oldBinary
-	u.requireExit(node, "the data directory has format version 5")
+	u.requireExit(node, "the data directory has format version 6")
 	node.WipeDisk()
-	u.requireExit(node, map[model.FormatVersion]string{
-		model.FormatVersion3: "unsupported metadata format version 5",
-		model.FormatVersion4: "the cluster has format version 5, but this build supports versions up to 4",
-	}[release.FormatVersion])
+	u.requireExit(node, "the cluster has format version 6, but this build supports versions up to 5")
 	u.replaceBinary(node, newBinary)
 }
 
-func (u *upgrade) requireRefusalOfVersion4Settings() {
-	for _, arguments := range [][]string{
-		{"set", "--max-sibling-count=1"}, {"set", "--duration-thresholds=1s"},
-		{"name-rule", "add", "--pattern=a", "--ignore"},
-	} {
-		result := harness.TryCommand(u.t, append(append([]string{"config"}, arguments...), "--api", u.Nodes[1].API)...)
-		require.Contains(u.t, result.Stderr, "requires format version 4")
+// migrateCluster stops every node, and then starts each with this build.
+func (u *upgrade) migrateCluster() {
+	for _, node := range u.Nodes {
+		node.Stop()
+		node.Argv[0] = harness.GetBinary(u.t)
 	}
+	u.StartNodes()
+	u.requireFormatVersion(model.LatestFormatVersion)
 }
 
 // replaceBinary follows the runbook for one node.

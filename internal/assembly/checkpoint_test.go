@@ -102,22 +102,19 @@ func TestCorruptSegmentsAreFetchedFromTheOtherHolder(t *testing.T) {
 }
 
 func TestOwnerWaitsForADownHolderAndGivesUpOnlyALostCheckpoint(t *testing.T) {
-	for _, version := range []model.FormatVersion{model.FormatVersion4, model.FormatVersion5} {
-		runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
-			c.update(func(state *metadata.State) { state.FormatVersion = version })
-			c.startCheckpointedNodes()
-			c.nodes["b"].stop()
-			c.restartNode("a", true)
-			time.Sleep(time.Minute)
-			require.Empty(t, c.nodes["a"].GetStatus().Partitions)
-			require.Zero(t, c.getDiscardCount())
+	runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
+		c.startCheckpointedNodes()
+		c.nodes["b"].stop()
+		c.restartNode("a", true)
+		time.Sleep(time.Minute)
+		require.Empty(t, c.nodes["a"].GetStatus().Partitions)
+		require.Zero(t, c.getDiscardCount())
 
-			c.restartNode("b", true)
-			time.Sleep(time.Minute)
-			require.Positive(t, c.getDiscardCount())
-			require.Len(t, c.nodes["a"].GetStatus().Partitions, c.history.settings.PartitionCount)
-		})
-	}
+		c.restartNode("b", true)
+		time.Sleep(time.Minute)
+		require.Positive(t, c.getDiscardCount())
+		require.Len(t, c.nodes["a"].GetStatus().Partitions, c.history.settings.PartitionCount)
+	})
 }
 
 func TestOwnerWithAFullDiskTakesOverInMemory(t *testing.T) {

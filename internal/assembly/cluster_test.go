@@ -221,9 +221,6 @@ func (c *testCluster) getDiscardCount() int {
 func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.CheckpointVersion) error {
 	c.update(func(state *metadata.State) {
 		if version == state.GetCheckpointVersion() {
-			if !state.AllowsFormat(model.FormatVersion5) {
-				state.CheckpointTime = 0
-			}
 			c.discardCount++
 			c.checkpointTimeAfterDiscard = state.CheckpointTime
 			c.cursorAtDiscard = state.Cursor

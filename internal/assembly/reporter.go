@@ -151,7 +151,7 @@ func (r *reporter) mergeLateServices(
 	totals map[summary.ServiceHash]*lateService, partition model.Partition, output *intervalOutput,
 ) {
 	state, key := r.config.View.GetState(), uint64(partition)
-	isByService := state.AllowsFormat(model.FormatVersion4) && output.interval.From >= state.Version4From
+	isByService := output.interval.From >= state.Version4From
 	for hash, source := range output.late {
 		if isByService {
 			key = uint64(hash)

@@ -69,10 +69,6 @@ func (s *Service) listLateCounts(
 			name, unlisted[service.index] = names[hash], nil
 		}
 		service.count.Service = name
-		if !s.config.View.GetState().AllowsFormat(model.FormatVersion4) {
-			// A replica of version 3 would ignore the field, and diverge from the others.
-			service.count.ErrorCount = 0
-		}
 		counts = append(counts, service.count)
 	}
 	return counts, nil

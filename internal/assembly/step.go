@@ -114,7 +114,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	for epoch := s.first; epoch <= s.last; epoch++ {
 		s.yieldProcessor()
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}
-		if s.state.AllowsFormat(model.FormatVersion5) && s.state.Settings.GetEpochStart(epoch) >= s.state.Version5From {
+		if s.state.Settings.GetEpochStart(epoch) >= s.state.Version5From {
 			input.streams = s.state.Streams
 		}
 		p.engine.processEpoch(input, work)

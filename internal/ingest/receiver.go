@@ -45,7 +45,6 @@ type Appender interface {
 	// StartAppend does not block, and does not refer to its arguments after it returns. If it fails, or if the
 	// waiter returns stream.ErrRefused, the request is not saved. The waiter has its own timeout.
 	StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.CommitWaiter, error)
-	// GetDictionary returns nil if requests must be logged as received.
 	GetDictionary(rules model.EpochRules) *otlp.Dictionary
 	// GetRules returns the rules for a scan that starts now.
 	GetRules() model.EpochRules
@@ -82,8 +81,6 @@ type Config struct {
 	GetLoad func() admission.Load
 	// GetTime returns cluster time.
 	GetTime func() model.Time
-	// AllowsSharedContexts is the field of otlp.Scanner.
-	AllowsSharedContexts func() bool
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
@@ -153,7 +150,6 @@ func New(config Config) *Receiver {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
-	receiver.scanner.AllowsSharedContexts = config.AllowsSharedContexts
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)

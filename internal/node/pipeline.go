@@ -172,9 +172,8 @@ func (p *pipeline) startReceiver() error {
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
-		AllowsSharedContexts: func() bool { return n.metadata.GetState().AllowsFormat(model.FormatVersion5) },
-		CommitTracker:        n.metadata,
-		GRPCListener:         grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
+		CommitTracker: n.metadata,
+		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})

@@ -1,4 +1,8 @@
 package node
 
-// deleteScratchFiles deletes the files that the first release kept in place of checkpoints.
-func (n *Node) deleteScratchFiles() error { return n.Host.Disk.RemoveAll(n.getPath("scratch")) }
+import "errors"
+
+// deleteScratchFiles deletes what format version 3 kept in place of checkpoints, and the refusals of version 4.
+func (n *Node) deleteScratchFiles() error {
+	return errors.Join(n.Host.Disk.RemoveAll(n.getPath("scratch")), n.Host.Disk.RemoveAll(n.getPath("refusals")))
+}

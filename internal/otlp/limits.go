@@ -40,9 +40,6 @@ func (s *scanState) chargeContext(contextSize, traceCount int) error {
 	}
 	chargedSize := contextSize - exemptContextSize
 	discountedSize := min(chargedSize, maxDiscountedSize-s.discountedSize)
-	if s.allowsSharedContexts == nil || !s.allowsSharedContexts() {
-		discountedSize = 0
-	}
 	s.discountedSize += discountedSize
 	s.repeatedSize += (chargedSize - discountedSize + discountedSize/discountDivisor) * (traceCount - 1)
 	if s.repeatedSize > maxRepeatedSize {

@@ -27,10 +27,6 @@ var ErrNeedsNormalization = errors.New("the request has a deprecated field, or a
 
 // Scanner validates and summarizes requests. The zero value is ready, and safe for concurrent use.
 type Scanner struct {
-	// AllowsSharedContexts, unless nil, reports whether maxDiscountedSize applies. Releases before format version 5
-	// cannot read a log with a request that needs it.
-	AllowsSharedContexts func() bool
-
 	states sync.Pool
 }
 
@@ -58,7 +54,6 @@ type scanState struct {
 
 	// repeatedSize is the request's total toward maxRepeatedSize, and discountedSize toward maxDiscountedSize.
 	repeatedSize, discountedSize int
-	allowsSharedContexts         func() bool
 }
 
 // resourceSummary is what a resource contributes to the summaries of its spans.
@@ -114,7 +109,7 @@ func (s *Scanner) scanRequest(
 		return ScanResult{}, nil, err
 	}
 	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, options.isLogged
-	state.discountedSize, state.allowsSharedContexts = 0, s.AllowsSharedContexts
+	state.discountedSize = 0
 	if state.dictionary = options.dictionary; state.dictionary != nil {
 		state.writer.Reset()
 		state.lookahead.setRequest(request, &state.dictionary.hints)

@@ -170,7 +170,7 @@ func TestLargeResourceOrScopeIsRefusedOnlyWithManyTraces(t *testing.T) {
 		twoTraces = append(twoTraces, EncodeSpan(1+number%2, 1+number)...)
 		manyTraces = append(manyTraces, EncodeSpan(1+number, 1)...)
 	}
-	largeField := EncodeField(1, make([]byte, 1<<20))
+	largeField := EncodeField(1, make([]byte, 2<<20))
 	for _, encode := range []func([]byte) []byte{
 		func(spans []byte) []byte { return EncodeRequest(spans, EncodeField(1, largeField)) },
 		func(spans []byte) []byte {

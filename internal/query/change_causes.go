@@ -38,7 +38,7 @@ func (r *reader) findCauses(
 	if err := r.markKnownFeatures(ctx, &analysis, baseline); err != nil {
 		return nil, err
 	}
-	omissions := analysis.NewOmissionFilter(r.state.AllowsFormat(model.FormatVersion5))
+	omissions := analysis.NewOmissionFilter()
 	keys := listNewestKeys(analysed)
 	if err := r.compareRepresentatives(ctx, &analysis, omissions, keys, baseline); err != nil {
 		return nil, err
@@ -256,21 +256,10 @@ func (r *reader) markKnownFeatures(
 		analysis.MarkKnown(feature)
 		return nil
 	}
-	if r.state.AllowsFormat(model.FormatVersion4) {
-		source := func(ctx context.Context, shard model.Shard, emit func([]uint64) error) error {
-			return r.Registry.VisitKnownFeatures(ctx, shard, features, baseline, emit)
-		}
-		return scanShards(ctx, r, unorderedScan, source, markKnown)
+	source := func(ctx context.Context, shard model.Shard, emit func([]uint64) error) error {
+		return r.Registry.VisitKnownFeatures(ctx, shard, features, baseline, emit)
 	}
-	return scanShapes(ctx, r, baseline, func(_ context.Context, flows decodedFlows) ([]uint64, error) {
-		search := shape.NewFeatureSearch(features)
-		for flow, decoded := range flows {
-			if flow.IsAnnounced {
-				search.AddFlow(decoded)
-			}
-		}
-		return search.Found, nil
-	}, markKnown)
+	return scanShards(ctx, r, unorderedScan, source, markKnown)
 }
 
 // markOmittedFeatures is markKnownFeatures for the spans that the shapes which omissions matches lack.

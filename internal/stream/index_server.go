@@ -191,6 +191,5 @@ func getDerivation(state *metadata.State, id model.StreamID, extent metadata.Ext
 		LogSize:        extent.Size,
 		RulesVersion:   state.GetEpochRules(extent.Epoch).GetVersion(),
 		PartitionCount: state.Settings.PartitionCount,
-		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
 }

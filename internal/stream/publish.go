@@ -109,7 +109,7 @@ func (s *Service) publishStream(stream *outputStream, next publication) {
 	}
 }
 
-// buildIndex writes the index of log to the local disk and returns it. From format version 4 on it has no runs: the
+// buildIndex writes the index of log to the local disk and returns it. It has no runs: the
 // assemblers read them from this node's memory, and a later reader makes a holder derive them from the log.
 func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 	state := s.config.Catalog.GetState()
@@ -118,7 +118,6 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		LogSize:        log.size,
 		RulesVersion:   log.rules.GetVersion(),
 		PartitionCount: state.Settings.PartitionCount,
-		IsVersion3:     !state.AllowsFormat(model.FormatVersion4),
 	}
 	// This node's own partitions are taken over when it fails, and then its memory is of no use.
 	for _, assignment := range state.Partitions {

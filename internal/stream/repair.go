@@ -281,9 +281,8 @@ func (s *Service) confirmLoss(
 	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, logError error,
 ) error {
 	err := s.copyIndex(ctx, stream, derivation, false)
-	// An earlier release answers every request for a released log with an error.
 	_, isLost := errors.AsType[lostDataError](err)
-	if isLost && s.config.Catalog.GetState().AllowsFormat(model.FormatVersion5) {
+	if isLost {
 		return logError
 	}
 	return err

@@ -1,7 +1,6 @@
 package stream_test
 
 import (
-	"log/slog"
 	"path"
 	"slices"
 	"testing"
@@ -10,11 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
-	"flowdedup/internal/stream/epochlog"
 )
 
 // countIndexVersions counts the node's index files by their version, which is 5 for one without runs.
@@ -71,23 +68,6 @@ func TestRunsOutliveTheirLogOnEveryCopy(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, indexes.GetSize())
 		require.Empty(t, c.metadata.GetState().Losses)
-	})
-}
-
-func TestLogsOfFormatVersion3HaveNoColumnsAndWholeIndexes(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
-		require.Nil(t, c.writer.service.GetDictionary(c.writer.service.GetRules()))
-		require.NoError(t, c.appendRequest())
-		time.Sleep(settleTime)
-		require.Equal(t, map[byte]int{3: 1}, c.follower.countIndexVersions(t))
-
-		// One epoch has records of both formats.
-		require.NoError(t, c.appendRequest())
-		c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
-		c.appendRequests()
-		crashNodes(c.writer)
-		c.requireAcknowledgedRequests(c.standby)
 	})
 }
 
@@ -212,31 +192,5 @@ func TestRunsAreDerivedOnAFullDiskWhichKeepsTheirLog(t *testing.T) {
 		c.follower.SetDiskCapacity(0)
 		time.Sleep(settleTime)
 		require.Equal(t, map[byte]int{4: 3}, c.follower.countIndexVersions(t))
-	})
-}
-
-func TestNodeOfThePreviousReleaseCopiesAnIndex(t *testing.T) {
-	// version3Request has the fields that such a node sends.
-	type version3Request struct {
-		epochlog.File
-		LogSize        int64
-		RulesVersion   uint64
-		PartitionCount int
-	}
-	method := transport.Method[version3Request, struct{ transport.Attachment }]{Name: "stream.Copy"}
-	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
-		require.NoError(t, c.appendRequest())
-		position := c.requireAcknowledgedSummaries(c.standby)[0].Positions[0]
-		peers := transport.New(c.world.GetMachine("old").Start().Network, slog.New(slog.DiscardHandler))
-		defer peers.Close()
-		state := c.metadata.GetState()
-		response, err := method.Call(t.Context(), peers, state.GetPeer(c.writer.process.Node), &version3Request{
-			File:    epochlog.File{Key: epochlog.Key{Stream: position.Stream, Epoch: position.Epoch}, Kind: epochlog.IndexFile},
-			LogSize: 4096, PartitionCount: state.Settings.PartitionCount,
-			RulesVersion: state.GetEpochRules(position.Epoch).GetVersion(),
-		})
-		require.NoError(t, err)
-		require.EqualValues(t, 3, response.Data[4])
 	})
 }

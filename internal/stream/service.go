@@ -189,12 +189,8 @@ func (s *Service) GetRules() model.EpochRules {
 	return state.GetEpochRules(state.Settings.GetEpoch(s.config.Catalog.GetTime()))
 }
 
-// GetDictionary returns the dictionary with which a scan under rules encodes its request. It is nil while a member
-// cannot read otlp.Columns.
+// GetDictionary returns the dictionary with which a scan under rules encodes its request.
 func (s *Service) GetDictionary(rules model.EpochRules) *otlp.Dictionary {
-	if !s.config.Catalog.GetState().AllowsFormat(model.FormatVersion4) {
-		return nil
-	}
 	return s.dictionaries.GetDictionary(rules)
 }
 

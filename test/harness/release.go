@@ -10,14 +10,17 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// Release is an earlier version from which a cluster can be upgraded one node at a time.
+// Release is an earlier version from which a cluster can be upgraded.
 type Release struct {
 	Commit        string
 	FormatVersion model.FormatVersion
 }
 
-// Releases lists the supported releases, oldest first.
-var Releases = []Release{{"6669f42", model.FormatVersion3}, {"9eec188", model.FormatVersion4}}
+// PreviousRelease is the release from which a cluster can be upgraded one node at a time.
+var PreviousRelease = Release{"43a59d3", model.FormatVersion5}
+
+// Releases lists the releases whose data directories this build opens, oldest first.
+var Releases = []Release{{"6669f42", model.FormatVersion3}, {"9eec188", model.FormatVersion4}, PreviousRelease}
 
 // BuildBinary returns the path of the release's binary. It skips t if the Git history lacks the commit, as in a source
 // archive or a shallow clone.

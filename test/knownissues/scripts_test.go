@@ -21,8 +21,6 @@ import (
 
 const (
 	scriptTimeout = 15 * time.Minute
-	// oldReleaseCommit is the release from which the scripts upgrade.
-	oldReleaseCommit = "6669f42"
 )
 
 var (
@@ -72,7 +70,6 @@ func prepareEnvironment(t *testing.T) []string {
 	runProgram(t, packageDirectory, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund")
 	return append(os.Environ(),
 		"FLOWDEDUP="+harness.GetBinary(t),
-		"FLOWDEDUP_OLD="+harness.Release{Commit: oldReleaseCommit}.BuildBinary(t),
 		"FLOWDEDUP_SOURCE="+root,
 		"OTELCOL="+collector,
 		"BASE_PORT=24000",

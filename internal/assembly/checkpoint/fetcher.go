@@ -131,7 +131,7 @@ func (s *Store) listMissing(
 ) (missing []model.TimeRange, isUrgent bool) {
 	assignment, standby, node := state.Partitions[partition], state.Checkpoints[partition].Standby, s.config.Node
 	isHolder := node == assignment.Owner || node == assignment.Successor || node == standby
-	if !isHolder || !state.AllowsFormat(model.FormatVersion4) {
+	if !isHolder {
 		return nil, false
 	}
 	// Some owner has built every segment before state.Reported.

@@ -12,7 +12,6 @@ import (
 	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
-	"flowdedup/test/knownissues"
 )
 
 const zoneCount = 3
@@ -93,43 +92,6 @@ func TestReplicasMoveWithoutJointConsensus(t *testing.T) {
 		f.setDesiredNodes(3, 4, 5)
 		f.requireReplicatedState(0)
 	})
-}
-
-// checkZoneFailureWithoutJointConsensus moves a replica within a zone, which fails at each of many times. It returns an
-// error if the group then stops.
-func checkZoneFailureWithoutJointConsensus(t *testing.T, isSourceDown bool) (err error) {
-	step := 70 * time.Millisecond
-	if !isSourceDown {
-		step /= 7 // The time with four voters is short, and differs from run to run.
-	}
-	for delay := time.Duration(0); delay < 2*time.Second && err == nil; delay += step {
-		runInVirtualTime(t, 2*zoneCount, func(_ *testing.T, f *fixture) {
-			f.placement.GetOverlap = nil
-			if isSourceDown {
-				f.Nodes[2].Crash()
-				time.Sleep(5 * time.Second)
-			}
-			f.setDesiredNodes(0, 1, 5)
-			time.Sleep(delay)
-			f.Nodes[2].Crash()
-			f.Nodes[5].Crash()
-			_, err = f.callLeader(f.client, "key0", "repeated", time.Minute)
-			f.Nodes[2].Start()
-			f.Nodes[5].Start()
-			f.requireReplicatedState(0)
-		})
-	}
-	return err
-}
-
-func TestZoneMayFailWhileItsDownReplicaIsReplacedBeforeFormatVersion5(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkZoneFailureWithoutJointConsensus(t, true))
-}
-
-func TestZoneMayFailDuringADrainBeforeFormatVersion5(t *testing.T) {
-	t.Parallel()
-	knownissues.ExpectFailure(t, checkZoneFailureWithoutJointConsensus(t, false))
 }
 
 func TestSnapshotsForRemovedLearnersDelayNoOther(t *testing.T) {

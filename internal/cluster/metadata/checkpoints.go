@@ -20,8 +20,8 @@ const MaxSuccessorLag = 30 * time.Second
 type CheckpointCatalog interface {
 	View
 	// DiscardCheckpoints records that no node has all of some partition's checkpoint. Its owner then replays the indexes
-	// that remain, and State.Losses covers the windows that it cannot classify. Before model.FormatVersion5, the other
-	// partitions' checkpoints are given up too. It has no effect unless version is current.
+	// that remain, and State.Losses covers the windows that it cannot classify. It has no effect
+	// unless version is current.
 	DiscardCheckpoints(ctx context.Context, version CheckpointVersion) error
 }
 
@@ -66,9 +66,6 @@ func (s *State) GetCheckpointStart(time model.Time) model.Time {
 
 // GetCheckpointWatermark returns the time before which no segment is needed.
 func (s *State) GetCheckpointWatermark() model.Time {
-	if !s.AllowsFormat(model.FormatVersion4) {
-		return s.GetCheckpointStart(s.Cursor)
-	}
 	// Without a checkpoint, the next one can have any time from which the indexes remain.
 	return s.GetCheckpointStart(max(s.CheckpointTime, s.Settings.GetEpochStart(s.GetIndexWatermark())))
 }
@@ -93,9 +90,6 @@ func (s *State) ListCheckpointSources(partition model.Partition) (sources []mode
 func (s *State) discardCheckpoints(version CheckpointVersion) {
 	if version != s.GetCheckpointVersion() || s.CheckpointTime == 0 {
 		return
-	}
-	if !s.AllowsFormat(model.FormatVersion5) {
-		s.clearCheckpoints() // An owner of an earlier release waits for this.
 	}
 	watermark := s.GetIndexWatermark()
 	if watermark > max(s.getReplayWatermark(), s.Settings.GetEpoch(s.Settings.Origin)) {
@@ -125,7 +119,7 @@ func (s *State) removeCheckpointCopies(node model.NodeID) {
 
 // maintainCheckpoints places the standbys, and registers the newest checkpoint that owners and standbys have synced.
 func (c *controller) maintainCheckpoints(state *State, now time.Duration) {
-	if !state.AllowsFormat(model.FormatVersion4) || state.Partitions[0].Owner == "" {
+	if state.Partitions[0].Owner == "" {
 		return
 	}
 	c.placeStandbys(state, now)

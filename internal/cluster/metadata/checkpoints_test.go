@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 
@@ -105,24 +104,4 @@ func TestLostCheckpointIsNamedAndThenRecordedAsALoss(t *testing.T) {
 	loop.requireOperation(operation{Caller: caller, DiscardCheckpoints: new(loop.state.GetCheckpointVersion())})
 	require.NotZero(t, loop.state.CheckpointTime, "the other partitions keep their checkpoints")
 	require.True(t, loop.state.Losses[0].Contains(loop.state.Cursor))
-
-	earlier := loop.state.clone()
-	earlier.FormatVersion, earlier.Version5From, earlier.Losses = model.FormatVersion4, 0, nil
-	earlier.discardCheckpoints(earlier.GetCheckpointVersion())
-	require.Zero(t, earlier.CheckpointTime)
-	require.True(t, earlier.Losses[0].Contains(earlier.Cursor))
-}
-
-func TestFormatVersion3HasNoCheckpoint(t *testing.T) {
-	t.Parallel()
-	state := newTestState(t, 3)
-	state.FormatVersion = model.FormatVersion3
-	loop := &controlLoop{TB: t, state: state, controller: newController(slog.New(slog.DiscardHandler), 0)}
-	loop.editHeartbeat = func(request *heartbeatRequest) bool {
-		request.LatestFormat = model.FormatVersion3
-		return true
-	}
-	loop.runSteps(60)
-	require.Zero(t, loop.state.CheckpointTime)
-	require.Zero(t, loop.state.Checkpoints[0])
 }

@@ -224,12 +224,16 @@ func (c *testCluster) openStream(writer, follower *testNode) *Stream {
 	return stream
 }
 
-// setFormatVersion4 restarts c.nodes at that version, which lasts while another member is down.
-func (c *testCluster) setFormatVersion4() {
+// migrateFromFormatVersion4 stops c.nodes with a stored snapshot of that version as their last entry, and starts them.
+func (c *testCluster) migrateFromFormatVersion4() {
+	c.stopAtFormatVersion(model.FormatVersion4)
+	c.startNodes(c.nodes...)
+}
+
+func (c *testCluster) stopAtFormatVersion(version model.FormatVersion) {
 	leader, _ := c.findLeader()
 	state := leader.machine.getState().clone()
-	state.Version, state.FormatVersion, state.ColdStartTime = state.Version+100, model.FormatVersion4, 0
+	state.Version, state.FormatVersion, state.ColdStartTime = state.Version+100, version, 0
 	require.NoError(c, leader.proposeEntry(c.newContext(), &entry{Delta: encodeStoredSnapshot(state)}))
 	c.crashNodes(c.nodes...)
-	c.startNodes(c.nodes...)
 }

@@ -113,28 +113,3 @@ func TestFollowerWhoseCopyWasDroppedCountsOnlyAfterItConfirms(t *testing.T) {
 	loop.confirmCopy(id, "node2")
 	require.Zero(t, countDegradedStreams(loop.state))
 }
-
-func TestDroppedFollowerIsNoCopyBeforeFormatVersion5(t *testing.T) {
-	t.Parallel()
-	loop := startControlLoop(t, newZonedState(t, 3, 3, 2))
-	id := loop.addSealedStream("node0", "node2")
-	loop.runSteps(1)
-	loop.confirmCopy(id, "node1")
-	loop.runSteps(1)
-	state := loop.state.clone()
-	require.False(t, state.Streams[id].HasCopy("node2"))
-	state.FormatVersion = model.FormatVersion4
-	state.editMember("node1").IsDown = true
-	state.addFullCopy(id, "node2")
-	require.Equal(t, 1, countDegradedStreams(state))
-	require.True(t, state.isCopyPending(state.Streams[id], "node2"))
-
-	state.editMember("node0").IsDown = true
-	require.Len(t, listStreamObstacles(state), 1)
-	state.editMember("node0").IsDown = false
-
-	state.removeLostCopies("node1")
-	require.Equal(t, 1, countDegradedStreams(state))
-	state.setCopyConfirmed(id, "node2", true)
-	require.Zero(t, countDegradedStreams(state))
-}

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"time"
@@ -64,8 +63,6 @@ func (o *operation) applyOnce(state *State, inheritedVersion uint64, response *o
 		response.IsSuperseded = o.isSuperseded(state)
 		response.IsBaseStale = response.IsSuperseded || !state.hasCommandsAfter(o.Command.BaseVersion, inheritedVersion)
 		if response.IsBaseStale {
-			response.MayHaveApplied = !state.AllowsFormat(model.FormatVersion5) && o.Command.BaseVersion != 0 &&
-				max(o.Version, o.Command.BaseVersion) < inheritedVersion
 			return
 		}
 	}
@@ -108,8 +105,6 @@ func (s *Service) sendCommand(ctx context.Context, request operation) (*operatio
 		case !response.IsBaseStale:
 			return response, nil
 		// DeclareLost may have caused the change of leader itself.
-		case response.MayHaveApplied && request.DeclareLost == nil:
-			return nil, errors.New("the metadata leader has changed, and the command may have been applied")
 		case isSetByClient && (response.IsSuperseded || request.DeclareLost == nil):
 			return nil, &StaleBaseError{Version: response.Version}
 		default:

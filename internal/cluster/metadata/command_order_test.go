@@ -77,14 +77,14 @@ func TestCommandAppliesOnlyIfNoneForItsSubjectCanHaveFollowedItsBase(t *testing.
 	}
 }
 
-func TestCommandThatAPreviousLeaderAppliedIsNotStaleAtFormatVersion4(t *testing.T) {
+func TestCommandThatAPreviousLeaderAppliedIsNotRepeatedAfterAMigration(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		c.crashNodes(c.nodes[3])
 		c.nodes = c.nodes[:3]
 		time.Sleep(2 * replacementDelay)
-		c.setFormatVersion4()
+		c.migrateFromFormatVersion4()
 		leader, others := c.findLeader()
 		caller := others[0]
 		request := operation{Version: caller.GetState().Version, SetLimits: &model.Limits{Retention: time.Minute}}
@@ -92,14 +92,13 @@ func TestCommandThatAPreviousLeaderAppliedIsNotStaleAtFormatVersion4(t *testing.
 		require.NoError(c, leader.SetLimits(c.newContext(), model.Limits{Retention: day}))
 		c.crashNodes(leader)
 		// The caller repeats the attempt, as after a lost response.
-		_, err := caller.sendCommand(WithBaseVersion(c.newContext(), request.Version), request)
-		require.ErrorContains(c, err, "may have been applied")
+		caller.deliverCommand(request, 1, caller.GetTime().Add(time.Hour))
 		c.requireProgress(caller)
 		require.Equal(c, day, caller.GetState().Limits.Retention)
 		// A request that begins after the change of leader is only stale.
-		err = caller.SetLimits(WithBaseVersion(c.newContext(), request.Version), *request.SetLimits)
+		err := caller.SetLimits(WithBaseVersion(c.newContext(), request.Version), *request.SetLimits)
 		require.ErrorAs(c, err, new(*StaleBaseError))
-		require.Equal(c, model.FormatVersion4, caller.GetState().FormatVersion)
+		require.Equal(c, model.LatestFormatVersion, caller.GetState().FormatVersion)
 	})
 }
 

@@ -80,7 +80,6 @@ func (l *controlLoop) commitChange(change func(*State)) {
 	next.Version++
 	change(next)
 	l.controller.assumeRefusals(base, next)
-	next.version3RefusalsEnd = 0 // A leader moves it to withheldFields.
 	require.True(l, reflect.DeepEqual(base, baseCopy), "the base version was modified")
 	l.state, err = applyDeltas(base, encodeDelta(base, next))
 	require.NoError(l, err)

@@ -89,10 +89,5 @@ func (s *Service) GetCounters(ctx context.Context) (Counters, error) {
 	if err != nil {
 		return Counters{}, err
 	}
-	for _, polled := range request.Polled {
-		if !response.IncludesPolled && s.GetState().IsRegistered(polled.Process) {
-			response.Records.updateRecord(polled.Process, polled.Counters)
-		}
-	}
 	return response.Records.getTotal(), nil
 }

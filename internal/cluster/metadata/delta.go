@@ -117,12 +117,7 @@ func newDelta(base, next *State) *delta {
 	if !slices.Equal(base.Silences, next.Silences) {
 		change.Silences = &silenceList{next.Silences}
 	}
-	if base.AllowsFormat(model.FormatVersion4) {
-		change.omitKnownExtents(base)
-	}
-	if base.Version != 0 && !base.AllowsFormat(model.FormatVersion5) {
-		change.Expiry = &next.Expiry // The receiver's base may lack it. See encodeStoredSnapshot.
-	}
+	change.omitKnownExtents(base)
 	return change
 }
 

@@ -125,8 +125,7 @@ func listStreamObstacles(state *State) []string {
 
 // isCopyComplete reports whether streamCopy is known to have every acknowledged request of stream.
 func (s *State) isCopyComplete(stream *Stream, streamCopy Copy) bool {
-	mayBeUnmarked := stream.IsSealed && !s.AllowsFormat(model.FormatVersion5) // Copy.WasDropped is never set.
-	return streamCopy.IsConfirmed || !mayBeUnmarked && stream.isCopyOriginal(streamCopy, s.Members[streamCopy.Node])
+	return streamCopy.IsConfirmed || stream.isCopyOriginal(streamCopy, s.Members[streamCopy.Node])
 }
 
 // isCopyOriginal reports whether the process of holder has written streamCopy, and no sign shows that it was dropped.

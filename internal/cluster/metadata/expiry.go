@@ -25,7 +25,7 @@ const (
 	minRestoreDowntime = time.Hour
 )
 
-// Expiry holds the decisions about the retention of buckets. Horizon is zero before format version 5.
+// Expiry holds the decisions about the retention of buckets.
 type Expiry struct {
 	// Horizon is read through State.GetExpiryHorizon.
 	Horizon model.Time `cbor:",omitempty"`
@@ -39,7 +39,7 @@ type Expiry struct {
 }
 
 // GetExpiryHorizon returns the start of the oldest bucket that has not expired, or zero. It never decreases. Shards
-// remove the earlier buckets shortly afterwards. Before format version 5 it is zero, although buckets expire.
+// remove the earlier buckets shortly afterwards.
 func (s *State) GetExpiryHorizon() model.Time { return s.Expiry.Horizon }
 
 // GetEffectiveRetention returns the age at which a bucket expires. See Expiry.RestoredBefore.
@@ -136,10 +136,7 @@ func (c *controller) updateExpiry(state *State, now time.Duration) {
 	if expiry.RestoredBefore < horizon {
 		expiry.RestoredBefore = 0
 	}
-	// A leader of an earlier release would not advance the horizon, so shards derive their own until then.
-	if state.AllowsFormat(model.FormatVersion5) {
-		expiry.Horizon = horizon
-	}
+	expiry.Horizon = horizon
 	deletedBefore := c.observeShard(0).expiredBefore
 	for shard := range state.Shards {
 		deletedBefore = min(deletedBefore, c.observeShard(model.Shard(shard)).expiredBefore)

@@ -6,13 +6,11 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
-	"flowdedup/internal/platform/model"
 )
 
 // barrierTimeout allows for two round trips among the voters, because a read barrier can wait for an earlier one.
 const barrierTimeout = leaderCallTimeout
 
-// fetchMethod needs model.FormatVersion5.
 var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch"}
 
 // fetchRequest has the caller's state version.
@@ -33,13 +31,6 @@ func (s *Service) FetchState(ctx context.Context) (*State, error) {
 func (s *Service) fetchState(ctx context.Context, extraHoldTime time.Duration) (*State, error) {
 	state, method := s.GetState(), fetchMethod
 	method.ExtraHoldTime = extraHoldTime
-	if !state.AllowsFormat(model.FormatVersion5) {
-		response, err := callLeader(ctx, s, statusMethod, &statusRequest{IsVersionOnly: true})
-		if err == nil {
-			err = s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version })
-		}
-		return s.GetState(), err
-	}
 	response, err := callLeader(ctx, s, method, &fetchRequest{Version: state.Version})
 	if err == nil {
 		err = s.receiveDeltas(response.Deltas)

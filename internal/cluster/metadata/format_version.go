@@ -43,7 +43,7 @@ func (c *controller) getAnnouncedFormat(state *State, member *Member) model.Form
 
 // raiseFormatVersion sets state.FormatVersion to the latest version that every member reads.
 func (c *controller) raiseFormatVersion(state *State) {
-	if state.FormatVersion == model.LatestFormatVersion || len(state.Members) == 0 {
+	if state.FormatVersion != model.FormatVersion5 || len(state.Members) == 0 {
 		return
 	}
 	common := model.LatestFormatVersion
@@ -52,19 +52,14 @@ func (c *controller) raiseFormatVersion(state *State) {
 	}
 	if common > state.FormatVersion {
 		c.logger.Info("raising the format version", "from", state.FormatVersion, "to", common)
-		from := state.Settings.GetEpochStart(state.Frontier + 1)
-		if !state.AllowsFormat(model.FormatVersion4) {
-			state.Version4From = from
-		}
-		if !state.AllowsFormat(model.FormatVersion5) && common >= model.FormatVersion5 {
-			state.Version5From = from
-		}
-		if common == model.FormatVersion6 {
-			state.Version6From = from
-		}
-		state.FormatVersion = common
-		state.addVersion3Refusals()
+		state.setFormatVersion(common)
 	}
+}
+
+// setFormatVersion raises the version of s, which must be a clone.
+func (s *State) setFormatVersion(version model.FormatVersion) {
+	s.FormatVersion = version
+	s.Version6From = s.Settings.GetEpochStart(s.Frontier + 1)
 }
 
 // upgradeIdentity schedules a copy of the latest identity rules if the format version labels spans differently.

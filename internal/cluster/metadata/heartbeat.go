@@ -56,7 +56,6 @@ func (s *Service) followLeader(ctx context.Context) error {
 				return err
 			}
 		}
-		s.recordOptions(ctx, state)
 		if isClosed(s.joined) {
 			s.updatePeers()
 		} else if isRegistered {

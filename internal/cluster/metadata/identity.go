@@ -42,28 +42,11 @@ func (s *Service) ChangeIdentity(ctx context.Context, change IdentityChange) (*m
 	if change.NameRules != nil && *change.NameRules == nil {
 		change.NameRules = &[]model.NameRule{}
 	}
-	if err := s.GetState().checkIdentityFormat(&change); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrRejected, err)
-	}
 	response, err := s.executeOperation(ctx, operation{ChangeIdentity: &change})
 	if err != nil {
 		return nil, err
 	}
 	return response.Rules, nil
-}
-
-// checkIdentityFormat precedes the sending of change, because a leader of format version 3 would ignore some fields.
-func (s *State) checkIdentityFormat(change *IdentityChange) error {
-	isIgnored := func(rule model.NameRule) bool { return rule.IsIgnored }
-	switch {
-	case change.MaxSiblingCount != nil && *change.MaxSiblingCount != 0:
-		return s.RequireFormat(model.FormatVersion4, "max_sibling_count")
-	case change.DurationThresholds != nil && len(*change.DurationThresholds) > 0:
-		return s.RequireFormat(model.FormatVersion4, "duration_thresholds")
-	case change.NameRules != nil && slices.ContainsFunc(*change.NameRules, isIgnored):
-		return s.RequireFormat(model.FormatVersion4, "a name rule that ignores spans")
-	}
-	return nil
 }
 
 func (s *State) setLimits(change model.Limits) error {

@@ -10,24 +10,17 @@ import (
 
 func TestIgnoredSpansKeepTheirLabelsFromABucketAfterTheUpgrade(t *testing.T) {
 	for _, isIgnored := range []bool{false, true} {
-		loop := startMixedLoop(t)
-		loop.editHeartbeat = func(request *heartbeatRequest) bool {
-			if request.Process.Node == "node2" {
-				request.LatestFormat = model.FormatVersion4
-			}
-			return true
-		}
-		loop.runSteps(3)
+		loop := startControlLoop(t, newTestState(t, 3))
 		loop.commitChange(func(next *State) {
+			next.FormatVersion = model.FormatVersion4
 			_, err := next.changeIdentity(&IdentityChange{NameRules: &[]model.NameRule{{Pattern: "a", IsIgnored: isIgnored}}})
 			require.NoError(t, err)
 		})
-		loop.runSteps(3)
 		require.Len(t, loop.state.Identity, 2)
 		released := *loop.state.Identity[1]
 		require.False(t, released.KeepsIgnoredLabels)
 
-		loop.editHeartbeat = nil
+		loop.commitChange(func(next *State) { *next = *loop.state.buildMigratedState(&clusterRecord{}) })
 		loop.runSteps(5)
 		require.Equal(t, released, *loop.state.Identity[1])
 		if !isIgnored {

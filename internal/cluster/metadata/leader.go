@@ -10,7 +10,6 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/host"
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
 
@@ -48,7 +47,6 @@ type leader struct {
 	round atomic.Uint64
 	// confirmedTime is the model.Time of the last version plus the later corrections. See confirmTime.
 	confirmedTime atomic.Int64
-	withheld      withheldFields
 	// inheritedVersion is the base of this leader's first commit.
 	inheritedVersion uint64
 
@@ -81,6 +79,9 @@ func (s *Service) leadGroup(ctx context.Context) {
 	defer s.hasCommittedInTerm.Store(false)
 	for {
 		err := s.prepareLeadership(ctx)
+		if err == nil {
+			err = s.migrateState(ctx)
+		}
 		if err == nil {
 			err = s.newLeader().run(ctx)
 		}
@@ -157,10 +158,8 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	}
 	next := base.clone()
 	next.Version++
-	l.withheld.restoreTo(next)
 	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
 		l.inheritedVersion = base.Version
-		l.getRecord().restoreExpiry(next)
 		l.controller.previousLeaderEnd = base.Time // No heartbeat reaches l before its first commit.
 		l.controller.isColdStart = base.hasPreviousProcess(l.config.Self.Process)
 	}
@@ -186,7 +185,6 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	proposal := entry{Counters: l.changedCounters, StreamEnds: l.takeStreamEnds(next)}
 	l.changedCounters = counterTable{}
 	l.mutex.Unlock()
-	l.withheld.takeFrom(next)
 	change := newDelta(base, next)
 	proposal.Delta = encodeVersioned(next.FormatVersion, change)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {
@@ -253,9 +251,6 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	receivedAt := l.getMonotonicTime()
 	l.mutex.Lock()
 	state := l.machine.getState()
-	if request.LatestFormat < model.FormatVersion5 {
-		request.Round = l.round.Load() // An earlier release repeats no round, so the time of arrival has to do.
-	}
 	if state.IsRegistered(request.Process) {
 		l.controller.recordHeartbeat(request, receivedAt)
 		l.reported.NotifyAll()

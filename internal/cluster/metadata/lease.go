@@ -118,10 +118,8 @@ func (c *controller) assumeRefusals(base, next *State) {
 		if !isOrderly {
 			next.addSilence(member)
 		}
-		if next.AllowsFormat(model.FormatVersion5) {
-			next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
-			next.extendRejections(base)
-		}
+		next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
+		next.extendRejections(base)
 	}
 }
 
@@ -156,17 +154,17 @@ func (c *controller) getAccountedEnd(state *State, member *Member) model.Time {
 	return end
 }
 
-// getFrontierLimit returns the last epoch that the frontier may reach. From format version 5 on, that is the last one
-// for which every live member has reported its refusals, so the mark of a trace is final before it is decided.
+// getFrontierLimit returns the last epoch that the frontier may reach: the last one for which every live member has
+// reported its refusals, so the mark of a trace is final before it is decided.
 func (c *controller) getFrontierLimit(state *State) model.Epoch {
 	limit := state.Settings.GetEpoch(state.Time) - frontierDelay
 	for _, member := range state.Members {
-		if member.isLive() && state.AllowsFormat(model.FormatVersion5) {
+		if member.isLive() {
 			limit = min(limit, state.Settings.GetEpoch(c.getAccountedEnd(state, member)-1)-1)
 		}
 	}
 	return limit
 }
 
-// GetFinalRefusalsEnd returns the time before which Refusals gains no period, from format version 5 on.
+// GetFinalRefusalsEnd returns the time before which Refusals gains no period.
 func (s *State) GetFinalRefusalsEnd() model.Time { return s.Settings.GetEpochStart(s.Frontier+1) + 1 }

@@ -24,7 +24,7 @@ type entry struct {
 	Delta []byte `cbor:",omitempty"`
 	// Counters holds the records that changed. They are replicated but not sent to other nodes.
 	Counters counterTable `cbor:",omitempty"`
-	// StreamEnds holds the ends that have advanced. It needs model.FormatVersion5.
+	// StreamEnds holds the ends that have advanced.
 	StreamEnds streamEnds `cbor:",omitempty"`
 	// IsLoss marks a forced reconfiguration: other nodes may have seen versions that the log lacks.
 	IsLoss bool `cbor:",omitempty"`

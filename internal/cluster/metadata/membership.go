@@ -135,7 +135,7 @@ func (s *State) removeDrainedNode(node model.NodeID) error {
 func (c *controller) deleteLeavingMembers(state *State) {
 	countLoads := sync.OnceValue(state.countLoads)
 	for node, member := range state.Members {
-		isReceiving := member.isLive() && state.AllowsFormat(model.FormatVersion5) && !c.nodes[node].status.HasClosedPorts
+		isReceiving := member.isLive() && !c.nodes[node].status.HasClosedPorts
 		if member.IsLeaving && !isReceiving && countLoads()[node].isEmpty() {
 			state.deleteMember(node)
 		}

@@ -17,7 +17,7 @@ type operation struct {
 	Caller model.Process
 	// Version is the caller's state version. A leader that is behind it has been replaced.
 	Version uint64
-	// Command is set if isCommand is true, unless the caller is a build of format version 4 or earlier.
+	// Command is set if isCommand is true.
 	Command *commandHeader `cbor:",omitempty"`
 
 	RunControlStep bool            `cbor:",omitempty"`
@@ -32,8 +32,6 @@ type operation struct {
 	AddRefusal      *model.TimeRange    `cbor:",omitempty"`
 	AddLoss         *model.TimeRange    `cbor:",omitempty"`
 
-	RecordOptions *Options `cbor:",omitempty"`
-	// RecordAddresses needs model.FormatVersion5.
 	RecordAddresses []*resolvedAddress `cbor:",omitempty"`
 
 	// OpenStream names the follower.
@@ -74,11 +72,9 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return err
 	case !state.IsRegistered(o.Caller):
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
-	case o.RecordOptions != nil:
-		state.editMember(o.Caller.Node).Options = o.RecordOptions
-		return nil
 	case o.RecordAddresses != nil:
-		return state.setResolvedAddresses(o.RecordAddresses)
+		state.setResolvedAddresses(o.RecordAddresses)
+		return nil
 	case o.AddLoss != nil:
 		state.addLossRange(*o.AddLoss)
 		return nil

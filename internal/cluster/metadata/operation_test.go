@@ -56,9 +56,6 @@ func TestConfirmingACopyDoesNotResendTheExtents(t *testing.T) {
 	loop.confirmCopy(stream.ID, "node0")
 	require.Equal(t, seal.Extents, loop.state.Streams[stream.ID].Extents)
 	require.Less(t, len(encodeDelta(sealed, loop.state)), 500)
-
-	sealed.FormatVersion = model.FormatVersion3
-	require.Equal(t, seal.Extents, newDelta(sealed, loop.state).Streams[stream.ID].Extents)
 }
 
 func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
@@ -263,5 +260,5 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	encoded := encodeSnapshot(newTestState(t, 3))
 	encoded[0]++
 	_, err := applyDeltas(&State{}, encoded)
-	require.ErrorContains(t, err, "unsupported metadata format version 6")
+	require.ErrorContains(t, err, "unsupported metadata format version 7")
 }

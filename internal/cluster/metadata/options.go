@@ -119,9 +119,6 @@ func (s *State) selectOptionChange(node model.NodeID, options Options) Options {
 		// The options may be older than the settings. A longer retention is safe in either case.
 		return Options{Limits: model.Limits{Retention: change.Limits.Retention}}
 	}
-	if !s.AllowsFormat(model.FormatVersion4) {
-		change.MaxSiblingCount, change.DurationThresholds = nil, nil
-	}
 	return change.subtract(*previous.Options)
 }
 
@@ -150,19 +147,6 @@ func (s *Service) applyOptions(ctx context.Context, state *State) error {
 			"option", conflict.Flag, "from", conflict.Current, "to", conflict.Specified)
 	}
 	return nil
-}
-
-// recordOptions follows each heartbeat. A replica of format version 3 drops Member.Options, even
-// if this node's state has them, so a process that has seen that version sends them again after the upgrade.
-func (s *Service) recordOptions(ctx context.Context, state *State) {
-	if !state.AllowsFormat(model.FormatVersion4) {
-		s.hasUnrecordedOptions = true
-	} else if s.hasUnrecordedOptions && state.AllowsFormat(model.FormatVersion5) {
-		ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-		defer cancel()
-		_, err := s.sendOperation(ctx, operation{RecordOptions: s.config.Self.Options})
-		s.hasUnrecordedOptions = err != nil
-	}
 }
 
 func (s *Service) logOptionConflicts(state *State) {

@@ -130,9 +130,7 @@ func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID,
 	for _, member := range peers {
 		node := member.Process.Node
 		hasFailed := slices.Contains(failed, node)
-		// Before format version 5, only the leader knows why a member is down.
-		isEvicted := state.GetEvictionFault(node) == FaultUnreachable ||
-			hasFailed && !state.AllowsFormat(model.FormatVersion5)
+		isEvicted := state.GetEvictionFault(node) == FaultUnreachable
 		if isKept := hasFailed && keepsDown; member.IsDown && !isEvicted && !isKept {
 			continue
 		}

@@ -124,16 +124,14 @@ func (g *Group) addFounder(member *Member) {
 }
 
 // isBetter reports whether moving a replica from member to replacement separates it further from
-// holders, or else frees a reserved node, or else evens out the loads. The last two wait for format version 5,
-// before which a move passes through four voters.
+// holders, or else frees a reserved node, or else evens out the loads.
 func (p *candidatePool) isBetter(state *State, replacement *candidate, member *Member, holders []*Member) bool {
 	gain := getOverlapCost(member, holders...) - getOverlapCost(replacement.Member, holders...)
 	current := p.byNode[member.Process.Node]
 	if gain != 0 || current == nil {
 		return gain >= 0
 	}
-	return state.AllowsFormat(model.FormatVersion5) &&
-		cmp.Or(replacement.reservationCost-current.reservationCost, replacement.load+1-current.load) < 0
+	return cmp.Or(replacement.reservationCost-current.reservationCost, replacement.load+1-current.load) < 0
 }
 
 // spreadLeaders changes a group's preferred leader if it is not in pool, or leads at least two groups
@@ -188,13 +186,11 @@ func (s *State) getPlacement(group *Group) consensus.Placement {
 	for _, node := range group.Desired {
 		placement.Desired = append(placement.Desired, consensus.Peer{Node: node, Address: s.GetAddress(node)})
 	}
-	if s.AllowsFormat(model.FormatVersion5) {
-		placement.GetOverlap = func(first, second model.NodeID) int {
-			if s.Members[first] == nil || s.Members[second] == nil {
-				return 0
-			}
-			return getOverlapCost(s.Members[first], s.Members[second])
+	placement.GetOverlap = func(first, second model.NodeID) int {
+		if s.Members[first] == nil || s.Members[second] == nil {
+			return 0
 		}
+		return getOverlapCost(s.Members[first], s.Members[second])
 	}
 	return placement
 }

@@ -89,7 +89,7 @@ func (s *State) addFullCopy(id model.StreamID, node model.NodeID) {
 	if index := stream.FindCopy(node); index >= 0 {
 		stream.Copies[index].IsTailOnly = false
 	} else {
-		wasDropped := s.AllowsFormat(model.FormatVersion5) && (node == stream.Writer.Node || node == stream.Follower.Node)
+		wasDropped := node == stream.Writer.Node || node == stream.Follower.Node
 		stream.Copies = append(stream.Copies, Copy{Node: node, WasDropped: wasDropped})
 	}
 }

@@ -261,18 +261,3 @@ func TestFollowerAndStandbyAreOnDifferentMachines(t *testing.T) {
 		}
 	}
 }
-
-func TestReplicasAreNotBalancedBeforeFormatVersion5(t *testing.T) {
-	loop := startControlLoop(t, newTestState(t, 3))
-	loop.state.FormatVersion = model.FormatVersion4
-	loop.editHeartbeat = func(request *heartbeatRequest) bool {
-		request.LatestFormat = model.FormatVersion4
-		return true
-	}
-	loop.requireOperation(operation{Register: newRegistration(*newTestMember(3), 0)})
-	loop.runSteps(10)
-	require.Zero(t, loop.state.countLoads()["node3"].replicaCount)
-	loop.editHeartbeat = nil
-	loop.runSteps(10)
-	require.NotZero(t, loop.state.countLoads()["node3"].replicaCount)
-}

@@ -111,7 +111,7 @@ type heartbeatRequest struct {
 	Version   uint64
 	ClockSkew time.Duration
 	Status    NodeStatus
-	// Time is the node's cluster time before it built Status. A build of format version 4 omits it.
+	// Time is the node's cluster time before it built Status.
 	Time model.Time `cbor:",omitempty"`
 	// LatestFormat is the latest format version that the process reads.
 	LatestFormat model.FormatVersion
@@ -163,8 +163,6 @@ type operationResponse struct {
 	// IsSuperseded is true if one is known to have.
 	IsBaseStale  bool `cbor:",omitempty"`
 	IsSuperseded bool `cbor:",omitempty"`
-	// MayHaveApplied is set with IsBaseStale if only a previous leader can have had the result of an earlier attempt.
-	MayHaveApplied bool `cbor:",omitempty"`
 }
 
 type statusResponse struct {
@@ -186,7 +184,7 @@ type polledCounters struct {
 type countersResponse struct {
 	consensus.Redirect
 	Records counterTable
-	// IncludesPolled is false if the leader is a build of format version 4 or earlier, which ignores the request.
+	// IncludesPolled is always true. A node of format version 5 adds the polled counters itself otherwise.
 	IncludesPolled bool `cbor:",omitempty"`
 }
 

@@ -24,13 +24,13 @@ type clusterRecord struct {
 	MetadataGroup Group
 	// Members holds the nodes of MetadataGroup.
 	Members []*Member
-	// Version4Expiry is State.Expiry before format version 5, if that has gaps.
+	// Version4Expiry is only read, by migrateState.
 	Version4Expiry *Expiry `cbor:",omitempty"`
 }
 
 func newClusterRecord(state *State) *clusterRecord {
 	record := &clusterRecord{Version: state.Version, Configuration: state.getConfiguration()}
-	record.MetadataGroup, record.Version4Expiry = state.MetadataGroup, state.getVersion4Expiry()
+	record.MetadataGroup = state.MetadataGroup
 	record.MetadataGroup.Leader = ""
 	for _, member := range state.lookUpMembers(state.MetadataGroup.listNodes()) {
 		stable := *member

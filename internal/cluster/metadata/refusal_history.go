@@ -57,7 +57,7 @@ func (h RefusalHistory) coversRange(times model.TimeRange) bool {
 }
 
 // MayBePartial reports whether spans were refused within a window of start, so that a trace which opened then may lack
-// some. From format version 5 on, the answer is final once the frontier has passed that window.
+// some. The answer is final once the frontier has passed that window.
 func (s *State) MayBePartial(start model.Time) bool {
 	return s.MayHavePartialTraces(model.TimeRange{From: start, To: start + 1})
 }
@@ -79,28 +79,12 @@ func (s *State) MayAllBePartial(starts model.TimeRange) bool {
 	return found.From.Add(-s.Settings.Window) <= starts.From && starts.To <= found.To.Add(s.Settings.Window)
 }
 
-// addRefusal adds the part of times that is not final in base. Before format 4 it only extends
-// version3RefusalsEnd, because a replica of format 3 drops State.Refusals.
+// addRefusal adds the part of times that is not final in base.
 func (s *State) addRefusal(base *State, times model.TimeRange) {
-	if base.AllowsFormat(model.FormatVersion5) {
-		times.From = max(times.From, base.GetFinalRefusalsEnd())
-	}
-	switch {
-	case times.From >= times.To:
-	case s.AllowsFormat(model.FormatVersion4):
+	times.From = max(times.From, base.GetFinalRefusalsEnd())
+	if times.From < times.To {
 		s.Refusals = s.Refusals.addRange(times, s.Settings.Window)
-	default:
-		s.version3RefusalsEnd = max(s.version3RefusalsEnd, times.To)
 	}
-}
-
-// addVersion3Refusals marks the undecided traces that a refusal at format version 3 may have torn. The period starts
-// after the frontier, so it changes no record that a client can have read.
-func (s *State) addVersion3Refusals() {
-	if from, end := s.GetFinalRefusalsEnd(), s.version3RefusalsEnd; end > from.Add(-2*s.Settings.Window) {
-		s.addRefusal(s, model.TimeRange{From: from, To: max(end, from+1)})
-	}
-	s.version3RefusalsEnd = 0
 }
 
 // addRefusals ignores a heartbeat that a later one has overtaken.

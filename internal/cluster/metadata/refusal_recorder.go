@@ -3,16 +3,12 @@ package metadata
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -27,8 +23,6 @@ const (
 	FirstRetryBackoff = 7500 * time.Millisecond
 	// MaxRetryBackoff is that before any retry: 30 s plus 50% of jitter.
 	MaxRetryBackoff = 45 * time.Second
-
-	refusalsFileName = "refusals"
 )
 
 // refusalRecorder holds the refusals of one node until State.Refusals has them.
@@ -48,28 +42,11 @@ type refusalRecorder struct {
 	pauseExpiresAt time.Duration
 	// isolationStart is the start of the refusal that measureIsolation may record, or zero.
 	isolationStart model.Time
-
-	// fileLock is held during a write.
-	fileLock *semaphore.Weighted
-	// saved is the content of the file.
-	saved RefusalHistory
 }
 
-type refusalsFile struct{ Refusals RefusalHistory }
-
-// RecordRefusal must precede a refusal. From format version 5 on, a heartbeat reports it, and the frontier waits for
-// that heartbeat or for assumeRefusals.
-//
-// A leader of format version 4 does not wait. RecordRefusal then returns once State.Refusals covers the current time,
-// which takes a commit at the start of an overload. Without a leader it syncs a file instead, and a later heartbeat of
-// this process or the next reports the refusal.
-func (s *Service) RecordRefusal() {
-	state, now := s.GetState(), s.GetTime()
-	period := state.getRefusalPeriod(now)
-	if s.addPendingRefusal(period); state.FormatVersion == model.FormatVersion4 && !s.commitRefusal(period, now) {
-		s.saveRefusals(now)
-	}
-}
+// RecordRefusal must precede a refusal. A heartbeat reports it, and the frontier waits for that heartbeat or for
+// assumeRefusals.
+func (s *Service) RecordRefusal() { s.addPendingRefusal(s.GetState().getRefusalPeriod(s.GetTime())) }
 
 func (s *Service) addPendingRefusal(period model.TimeRange) {
 	s.refusals.mutex.Lock()
@@ -77,13 +54,13 @@ func (s *Service) addPendingRefusal(period model.TimeRange) {
 	s.refusals.pending = s.refusals.pending.addRange(period, s.GetState().Settings.Window)
 }
 
-// commitRefusal commits period unless State.Refusals contains moment, and reports whether it then does.
-func (s *Service) commitRefusal(period model.TimeRange, moment model.Time) bool {
+// commitRefusal commits period unless State.Refusals contains moment.
+func (s *Service) commitRefusal(period model.TimeRange, moment model.Time) {
 	// A commit that is already running may cover only earlier times, or only later ones.
 	var err error
 	for attempt := 0; !s.GetState().Refusals.containsTime(moment); attempt++ {
 		if attempt == 2 || err != nil || !s.hasLeaderContact() {
-			return false
+			return
 		}
 		_, err, _ = s.refusals.commits.Do("", func() (any, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), refusalCommitTimeout)
@@ -91,7 +68,6 @@ func (s *Service) commitRefusal(period model.TimeRange, moment model.Time) bool 
 			return s.executeOperation(ctx, operation{AddRefusal: &period})
 		})
 	}
-	return true
 }
 
 // RecordRefusedConnection is RecordRefusal for a gRPC connection, whose client sends nothing during its backoff. The
@@ -101,9 +77,8 @@ func (s *Service) RecordRefusedConnection() {
 	state, now := s.GetState(), s.GetTime()
 	period := state.getRefusalPeriod(now)
 	period.To = period.To.Add(maxReconnectDelay)
-	if s.addPendingRefusal(period); state.AllowsFormat(model.FormatVersion4) {
-		s.commitRefusal(period, now.Add(maxReconnectDelay))
-	}
+	s.addPendingRefusal(period)
+	s.commitRefusal(period, now.Add(maxReconnectDelay))
 	s.RecordRefusal()
 }
 
@@ -164,44 +139,13 @@ func (s *Service) getOldestCommitWait() (oldest model.Time) {
 	return oldest
 }
 
-func (s *Service) getRefusalsPath() string {
-	return s.config.Host.Disk.PathJoin(s.config.Directory, refusalsFileName)
-}
-
-// saveRefusals returns once a write of the file has included moment, which is pending or in the state.
-func (s *Service) saveRefusals(moment model.Time) {
-	_ = s.refusals.fileLock.Acquire(context.Background(), 1) // It fails only when the context ends.
-	defer s.refusals.fileLock.Release(1)
-	if s.refusals.saved.containsTime(moment) {
-		return
-	}
-	s.refusals.saved = s.listPendingRefusals()
-	data := encodeFile(model.FormatVersion4, refusalsFile{s.refusals.saved})
-	if err := host.WriteFile(s.config.Host.Disk, s.getRefusalsPath(), data); err != nil {
-		s.config.Logger.Warn("cannot store the times of refusals", "path", s.getRefusalsPath(), "error", err)
-	}
-}
-
-func (s *Service) loadRefusals() {
-	var file refusalsFile
-	data, err := host.ReadFile(s.config.Host.Disk, s.getRefusalsPath())
-	if err == nil {
-		err = decodeFile(data, &file)
-	}
-	if err == nil {
-		s.refusals.pending = file.Refusals
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		s.config.Logger.Warn("cannot read the times of refusals", "path", s.getRefusalsPath(), "error", err)
-	}
-}
-
 // listPendingRefusals returns NodeStatus.Refusals.
 func (s *Service) listPendingRefusals() RefusalHistory {
 	state := s.GetState()
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	s.refusals.pending = slices.DeleteFunc(slices.Clone(s.refusals.pending), func(times model.TimeRange) bool {
-		isFinal := state.AllowsFormat(model.FormatVersion5) && times.To <= state.GetFinalRefusalsEnd()
+		isFinal := times.To <= state.GetFinalRefusalsEnd()
 		return isFinal || state.Refusals.coversRange(times) || state.isExpired(times)
 	})
 	return s.refusals.pending

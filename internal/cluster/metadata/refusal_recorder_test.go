@@ -1,15 +1,12 @@
 package metadata
 
 import (
-	"errors"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
@@ -39,36 +36,6 @@ func TestRefusedConnectionMarksTheLongestBackoff(t *testing.T) {
 		state := c.nodes[1].GetState()
 		require.True(t, state.Refusals.coversRange(model.TimeRange{From: refusedAt, To: refusedAt.Add(144 * time.Second)}))
 		require.False(t, state.MayBePartial(refusedAt.Add(200*time.Second)))
-	})
-}
-
-// recordVersion4Refusal records a refusal as in a cluster of format version 4, and returns its time.
-func (n *testNode) recordVersion4Refusal() model.Time {
-	view := *n.view.Load()
-	view.state = view.state.clone()
-	view.state.FormatVersion = model.FormatVersion4
-	n.view.Store(&view)
-	refusedAt := n.GetTime()
-	n.RecordRefusal()
-	return refusedAt
-}
-
-func TestRefusalOfVersion4IsCommittedOrSurvivesACrash(t *testing.T) {
-	t.Parallel()
-	runClusterTest(t, 3, func(c *testCluster) {
-		c.startNodes(c.nodes...)
-		time.Sleep(time.Minute)
-		leader, others := c.findLeader()
-		node := others[0]
-		refusedAt := node.recordVersion4Refusal()
-		require.True(t, node.GetState().Refusals.containsTime(refusedAt))
-
-		c.crashNodes(leader, others[1])
-		time.Sleep(time.Minute)
-		refusedAt = node.recordVersion4Refusal()
-		c.crashNodes(node)
-		node.start()
-		require.True(t, node.listPendingRefusals().containsTime(refusedAt))
 	})
 }
 
@@ -208,62 +175,21 @@ func TestRemovalWaitsForClosedPortsOrMarksTheLease(t *testing.T) {
 	}
 }
 
-func TestRefusalAtFormatVersion3MarksItsTraces(t *testing.T) {
-	isMarked := func(version model.FormatVersion) bool {
-		state := newTestState(t, 3)
-		state.FormatVersion = version
-		loop := &controlLoop{TB: t, state: state, controller: newController(slog.New(slog.DiscardHandler), 0)}
-		refusedAt := testStartTime.Add(time.Minute)
-		loop.editHeartbeat = func(request *heartbeatRequest) bool {
-			request.LatestFormat, request.Status.Refusals = version, RefusalHistory{state.getRefusalPeriod(refusedAt)}
-			return true
-		}
-		loop.runSteps(120)
-		require.Equal(t, version, loop.state.FormatVersion)
-		return loop.state.MayBePartial(refusedAt)
-	}
-	require.True(t, isMarked(model.FormatVersion4))
-	var failure error
-	if !isMarked(model.FormatVersion3) {
-		failure = errors.New("the metadata lacks the refusal")
-	}
-	knownissues.ExpectFailure(t, failure)
-}
-
 func TestOutageAtFormatVersion3MarksTheUndecidedTraces(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		time.Sleep(time.Minute)
-		leader, _ := c.findLeader()
-		backup := leader.machine.getState().clone()
-		backup.Version, backup.FormatVersion = backup.Version+100, model.FormatVersion3
-		require.NoError(t, leader.proposeEntry(c.newContext(), &entry{Delta: encodeStoredSnapshot(backup)}))
-		c.crashNodes(c.nodes...)
+		c.stopAtFormatVersion(model.FormatVersion3)
 		time.Sleep(time.Hour)
 		c.startNodes(c.nodes...)
 		restartedAt := c.nodes[0].GetTime()
 		time.Sleep(time.Minute)
 		state := c.nodes[0].GetState()
-		require.Equal(t, model.FormatVersion5, state.FormatVersion)
+		require.Equal(t, model.LatestFormatVersion, state.FormatVersion)
 		require.True(t, state.MayAllBePartial(model.TimeRange{From: restartedAt, To: restartedAt.Add(maxReconnectDelay)}))
 		require.False(t, state.MayBePartial(restartedAt.Add(2*maxReconnectDelay)))
 	})
-}
-
-func TestRefusalBeforeTheRaiseFromVersion3MarksOnlyOpenWindows(t *testing.T) {
-	t.Parallel()
-	for ageInWindows, isMarked := range []bool{true, true, false} {
-		state := newTestState(t, 3)
-		window, end := state.Settings.Window, state.GetFinalRefusalsEnd()
-		state.FormatVersion = model.FormatVersion3
-		age := time.Duration(ageInWindows) * window
-		state.addRefusal(state, model.TimeRange{From: end.Add(-time.Hour), To: end.Add(-age)})
-		state.FormatVersion = model.FormatVersion5
-		state.addVersion3Refusals()
-		require.Equal(t, isMarked, state.MayAllBePartial(model.TimeRange{From: end.Add(-window), To: end.Add(window)}))
-		require.False(t, state.MayBePartial(end.Add(-window)-1))
-	}
 }
 
 func TestRefusedConnectionJustBeforeACrashMarksTheLongestBackoff(t *testing.T) {

@@ -2,15 +2,14 @@ package metadata
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
 	"flowdedup/internal/platform/model"
 )
 
-// Rejections tells when service limits have rejected spans of traces that may not be stored yet. It is immutable, and
-// needs model.FormatVersion5. A rejection marks only the traces that it may have cut, which a materializer finds out.
+// Rejections tells when service limits have rejected spans of traces that may not be stored yet. It is immutable.
+// A rejection marks only the traces that it may have cut, which a materializer finds out.
 type Rejections struct {
 	Periods RejectionPeriods `cbor:",omitempty"`
 	// Queued has only keys of Periods.
@@ -48,13 +47,9 @@ func (p RejectionPeriods) deleteRanges(isDeleted func(service string, times mode
 	return kept
 }
 
-// GetStoredMarksStart returns the start of the first bucket whose records have their marks in the registry, or the
-// maximum time. Whether a time is before it is final once the frontier has passed that time.
+// GetStoredMarksStart returns the start of the first bucket whose records have their marks in the registry.
 func (s *State) GetStoredMarksStart() model.Time {
-	switch {
-	case !s.AllowsFormat(model.FormatVersion5):
-		return math.MaxInt64
-	case s.Version5From == 0:
+	if s.Version5From == 0 {
 		return 0
 	}
 	return s.Settings.GetBucket(s.Version5From - 1).To

@@ -33,7 +33,7 @@ func (s *Service) recordResolvedAddresses(ctx context.Context) {
 // listUnresolvedMembers returns the live members whose host names self must resolve. It omits those on the machine of
 // self, where the name can mean a loopback address.
 func (s *State) listUnresolvedMembers(self *Member) (members []*Member) {
-	if !s.AllowsFormat(model.FormatVersion5) || !slices.Contains(s.MetadataGroup.Voters, self.Process.Node) {
+	if !slices.Contains(s.MetadataGroup.Voters, self.Process.Node) {
 		return nil
 	}
 	for _, member := range s.Members {
@@ -56,14 +56,10 @@ func (s *Service) resolveMember(ctx context.Context, member *Member) (*resolvedA
 	return nil, ctx.Err()
 }
 
-func (s *State) setResolvedAddresses(addresses []*resolvedAddress) error {
-	if err := s.RequireFormat(model.FormatVersion5, "a resolved address"); err != nil {
-		return err
-	}
+func (s *State) setResolvedAddresses(addresses []*resolvedAddress) {
 	for _, resolved := range addresses {
 		if node := resolved.Process.Node; s.IsRegistered(resolved.Process) && s.Members[node].ResolvedAddress == "" {
 			s.editMember(node).ResolvedAddress = resolved.Address
 		}
 	}
-	return nil
 }

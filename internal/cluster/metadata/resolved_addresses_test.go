@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
-	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
 
@@ -144,9 +143,8 @@ func TestNameWithSeveralIPv4AddressesThatMovesDoesNotEndASilence(t *testing.T) {
 	knownissues.ExpectFailure(t, failure)
 }
 
-func TestNameThatMovesAtFormatVersion4DoesNotEndASilence(t *testing.T) {
+func TestNameThatMovesAfterAMigrationDoesNotEndASilence(t *testing.T) {
 	t.Parallel()
-	var failure error
 	runClusterTest(t, 4, func(c *testCluster) {
 		table, stopped := c.installAddressTable(), c.nodes[3]
 		c.startNodes(c.nodes...)
@@ -154,12 +152,9 @@ func TestNameThatMovesAtFormatVersion4DoesNotEndASilence(t *testing.T) {
 		c.crashNodes(stopped)
 		c.nodes = c.nodes[:3]
 		time.Sleep(2 * replacementDelay)
-		c.setFormatVersion4()
+		c.migrateFromFormatVersion4()
 		time.Sleep(3 * time.Minute)
-		require.Equal(c, model.FormatVersion4, c.nodes[0].GetState().FormatVersion)
-		c.nodes = append(c.nodes, stopped) // Its return raises the version, before which no silence is reported.
-		failure = c.checkSilenceAfterNameMove(table, 2)
-		require.Equal(c, model.FormatVersion5, c.nodes[0].GetState().FormatVersion)
+		c.nodes = append(c.nodes, stopped)
+		require.NoError(c, c.checkSilenceAfterNameMove(table, 2))
 	})
-	knownissues.ExpectFailure(t, failure)
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"flowdedup/internal/cluster/consensus"
@@ -44,8 +43,6 @@ type Service struct {
 	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
 	hasCommittedInTerm atomic.Bool
 	statusSource       atomic.Pointer[func() NodeStatus]
-	// hasUnrecordedOptions belongs to followLeader.
-	hasUnrecordedOptions bool
 	// joined is closed once this process is registered and has cluster time.
 	joined chan struct{}
 	// removed is closed before Run returns ErrRemoved.
@@ -128,7 +125,6 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(),
 		joined: make(chan struct{}), removed: make(chan struct{}), isBound: make(chan struct{}),
-		refusals: refusalRecorder{fileLock: semaphore.NewWeighted(1)},
 	}
 	s.announcements.entries = map[model.NodeID]announcement{}
 	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
@@ -145,7 +141,6 @@ func New(config Config) (*Service, error) {
 	}
 	s.record.Store(record)
 	s.isRecordWithheld.Store(record != nil)
-	s.loadRefusals()
 	s.loadStateCopy()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {

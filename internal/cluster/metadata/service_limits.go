@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/platform/model"
 )
 
 // ServiceLimitChange is an operator's choice for one service.
@@ -20,9 +19,6 @@ type ServiceLimitChange struct {
 
 // SetServiceLimit replaces the limit of a service.
 func (s *Service) SetServiceLimit(ctx context.Context, change ServiceLimitChange) error {
-	if err := s.GetState().RequireFormat(model.FormatVersion4, "a service's limit"); err != nil {
-		return fmt.Errorf("%w: %w", ErrRejected, err)
-	}
 	_, err := s.executeOperation(ctx, operation{SetServiceLimit: &change})
 	return err
 }
@@ -41,7 +37,7 @@ func (s *State) setServiceLimit(change *ServiceLimitChange) error {
 		return fmt.Errorf("operators have set the limits of %d services, which is the maximum", manualCount)
 	case change.Mode == quota.Fixed && change.SpansPerSecond == 0:
 		s.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: s.Time}
-	case change.Mode == quota.Fixed && s.ServiceLimits[name].HasFixedRate() && s.AllowsFormat(model.FormatVersion5):
+	case change.Mode == quota.Fixed && s.ServiceLimits[name].HasFixedRate():
 		s.ServiceLimits[name] = s.ServiceLimits[name].ChangeRate(change.SpansPerSecond, s.Time)
 	default:
 		s.ServiceLimits[name] = &quota.Limit{
@@ -72,11 +68,7 @@ func (c *controller) addDeliveries(node *observedNode, report *quota.Report) {
 	node.usageEnd = report.EndTime
 }
 
-// updateServiceLimits waits for format 4, because a replica of format 3 drops State.ServiceLimits.
 func (c *controller) updateServiceLimits(state *State) {
-	if !state.AllowsFormat(model.FormatVersion4) {
-		return
-	}
 	report := &quota.Report{Services: map[string]*quota.Usage{}}
 	for _, member := range state.listMembers() {
 		node := c.nodes[member.Process.Node]
@@ -93,7 +85,7 @@ func (c *controller) updateServiceLimits(state *State) {
 	state.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
 		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention, Cursor: state.Cursor,
 		IsStoringBehind: state.IsBehind() && state.isLagInStoring(), Snapshot: state.ServiceHistory, Report: report,
-		CanDeferBacklogs: state.AllowsFormat(model.FormatVersion5),
+		CanDeferBacklogs: true,
 	}, state.ServiceLimits)
 	for name, limit := range diffMaps(previous, state.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {

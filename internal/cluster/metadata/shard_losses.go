@@ -8,7 +8,7 @@ import "flowdedup/internal/platform/model"
 func (c *controller) updateLossyBuckets(state *State) {
 	for index := range state.Shards {
 		group := &state.Shards[index]
-		if node := c.nodes[group.Leader]; node != nil && state.AllowsFormat(model.FormatVersion5) {
+		if node := c.nodes[group.Leader]; node != nil {
 			if ranges, isReported := node.status.LossyBuckets[model.Shard(index)]; isReported {
 				group.LossyBuckets = append([]model.TimeRange(nil), ranges...)
 			}

@@ -171,7 +171,7 @@ func TestSilenceOfAPausedProcessOutlastsARestartOfAllOthers(t *testing.T) {
 	})
 }
 
-// isSilentAfterUpgrade cuts a member off at format version 4, and raises the version by declaring it lost.
+// isSilentAfterUpgrade cuts a member off after a migration that another member has missed.
 func isSilentAfterUpgrade(t *testing.T, restartsLeader bool) (isSilent bool) {
 	runClusterTest(t, 5, func(c *testCluster) {
 		c.startNodes(c.nodes...)
@@ -180,7 +180,7 @@ func isSilentAfterUpgrade(t *testing.T, restartsLeader bool) (isSilent bool) {
 		c.nodes = c.nodes[:4]
 		time.Sleep(2 * replacementDelay)
 		require.Empty(c, c.nodes[0].GetState().Silences)
-		c.setFormatVersion4()
+		c.migrateFromFormatVersion4()
 		time.Sleep(time.Minute)
 		silent := c.nodes[3]
 		defer silent.stop()
@@ -192,11 +192,10 @@ func isSilentAfterUpgrade(t *testing.T, restartsLeader bool) (isSilent bool) {
 			c.crashNodes(leader)
 			c.startNodes(leader)
 		}
-		require.Equal(c, model.FormatVersion4, c.nodes[0].GetState().FormatVersion)
 		require.NoError(c, c.nodes[0].DeclareLost(c.newContext(), []model.NodeID{"node3", "node4"}))
 		time.Sleep(3 * time.Minute)
 		state := c.nodes[0].GetState()
-		require.Equal(c, model.FormatVersion5, state.FormatVersion)
+		require.Equal(c, model.LatestFormatVersion, state.FormatVersion)
 		isSilent = state.IsNearSilence(state.Time)
 	})
 	return isSilent
@@ -207,11 +206,7 @@ func TestSilenceOutlastsTheRaiseOfTheFormatVersion(t *testing.T) {
 	require.True(t, isSilentAfterUpgrade(t, false))
 }
 
-func TestSilenceOfFormatVersion4OutlastsItsLeader(t *testing.T) {
+func TestSilenceAfterAMigrationOutlastsItsLeader(t *testing.T) {
 	t.Parallel()
-	var failure error
-	if !isSilentAfterUpgrade(t, true) {
-		failure = errors.New("the silence has ended, although the machine is still cut off")
-	}
-	knownissues.ExpectFailure(t, failure)
+	require.True(t, isSilentAfterUpgrade(t, true))
 }

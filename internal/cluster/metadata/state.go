@@ -75,13 +75,10 @@ type State struct {
 	Refusal string
 	// MaxSpanRate is the spans per second that each node may accept while decisions lag, or 0 for any number.
 	MaxSpanRate float64
-	// version3RefusalsEnd is the end of the last refusal at format version 3. See withheldFields.
-	version3RefusalsEnd model.Time
 	// Refusals lists when any node may have refused spans, except by a service's limit.
 	Refusals   RefusalHistory
 	Rejections Rejections
-	// Silences needs model.FormatVersion5.
-	Silences []Silence
+	Silences   []Silence
 	// ServiceLimits is indexed by quota.NormalizeName.
 	ServiceLimits map[string]*quota.Limit
 	// ServiceHistory is nil until a leader has measured the services.
@@ -91,10 +88,10 @@ type State struct {
 	Commands map[uint64]*CommandResult
 	// Evictions has an entry for each member that is down for a Fault.
 	Evictions map[model.NodeID]*Eviction
-	// Terms identifies the history of this state, oldest first. It is empty before format version 5.
+	// Terms identifies the history of this state, oldest first.
 	Terms []Term
 	// ColdStartTime is when a leader last continued from its disk before it had registered, as after a power loss or a
-	// restore of the metadata replicas. It is zero before format version 5.
+	// restore of the metadata replicas.
 	ColdStartTime model.Time
 }
 
@@ -105,7 +102,7 @@ type Member struct {
 	// Address is the node's peer address.
 	Address string
 	// ResolvedAddress is Address with the IP address at which Process has answered. It is empty until then, and if Address
-	// has no host name. It needs model.FormatVersion5.
+	// has no host name.
 	ResolvedAddress string `cbor:",omitempty"`
 	// APIAddress is the address of the node's HTTP API, for display.
 	APIAddress string
@@ -124,7 +121,6 @@ type Member struct {
 	// IsLeaving is true for a drained node that must seal its streams. It is removed once they are copied.
 	IsLeaving bool `cbor:",omitempty"`
 	// ForkID is the instance ID of the last fork whose leader has had a heartbeat from Address, or zero.
-	// It needs model.FormatVersion5.
 	ForkID uint64 `cbor:",omitempty"`
 	// IsMoveWaiting is set only by GetLastKnownState, for a node that may not join from its new Address yet.
 	IsMoveWaiting bool `cbor:"-"`
@@ -150,7 +146,7 @@ type Group struct {
 	Voters []model.NodeID
 	// Leader is the last node known to lead the group. It is a hint, and may be empty.
 	Leader model.NodeID
-	// LossyBuckets is a shard's entry in NodeStatus.LossyBuckets, as last reported by Leader, from format version 5 on.
+	// LossyBuckets is a shard's entry in NodeStatus.LossyBuckets, as last reported by Leader.
 	LossyBuckets []model.TimeRange `cbor:",omitempty"`
 }
 

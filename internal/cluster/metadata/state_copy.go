@@ -77,7 +77,7 @@ func (s *Service) maintainStateCopy(ctx context.Context) error {
 		// A recovery from an earlier state would choose other founders for the shards.
 		isUsable := state.IsRegistered(s.config.Self.Process) && len(state.Shards[0].Founders) > 0
 		isCurrent := state.Time.Sub(stored.Time) < state.getCopyInterval() && state.hasSamePlacement(stored)
-		if !isUsable || isCurrent || !state.AllowsFormat(model.FormatVersion5) {
+		if !isUsable || isCurrent {
 			continue
 		}
 		s.startCopy.Store(nil)
@@ -140,11 +140,11 @@ func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 	return newest, nil
 }
 
-// restoreLaterSettings overwrites the limits and identity of state, and adds to its losses, if r is newer, from format
-// version 5 on. The record is stored at each change, so an earlier retention never returns. state must be a clone.
+// restoreLaterSettings overwrites the limits and identity of state, and adds to its losses, if r is newer.
+// The record is stored at each change, so an earlier retention never returns. state must be a clone.
 func (r *clusterRecord) restoreLaterSettings(state *State) {
 	later := r.Configuration
-	if state.Version != 0 && r.Version > state.Version && state.AllowsFormat(model.FormatVersion5) {
+	if state.Version != 0 && r.Version > state.Version {
 		state.Limits, state.Identity = later.Limits, later.Identity
 		for _, loss := range later.Losses {
 			state.addLossRange(loss)

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -155,28 +154,28 @@ func TestDamagedCopiesAreNotUsed(t *testing.T) {
 	})
 }
 
-// keepFormatVersion4WithoutCopies crashes the last of six nodes, and removes it from c.nodes.
-func (c *testCluster) keepFormatVersion4WithoutCopies() {
+// migrateWithoutLastNode crashes the last of six nodes, removes it from c.nodes, and migrates the others.
+func (c *testCluster) migrateWithoutLastNode() {
 	c.crashNodes(c.nodes[5])
 	time.Sleep(time.Minute)
 	c.nodes = c.nodes[:5]
-	c.setFormatVersion4()
+	c.stopAtFormatVersion(model.FormatVersion4)
 	for _, node := range c.nodes[groupSize:] {
 		disk := node.config.Host.Disk
-		require.NoError(c, disk.Remove(node.getStateCopyPath())) // It is from version 5.
+		require.NoError(c, disk.Remove(node.getStateCopyPath())) // Format version 4 has no such file.
 		require.NoError(c, host.SyncDirectory(disk, node.config.Directory))
 	}
+	c.startNodes(c.nodes...)
 	time.Sleep(time.Minute)
-	require.Equal(c, model.FormatVersion4, c.nodes[groupSize].GetState().FormatVersion)
 }
 
-func TestRestartedSurvivorsRecoverDestroyedMetadataAtFormatVersion4(t *testing.T) {
+func TestRestartedSurvivorsRecoverDestroyedMetadataAfterAMigration(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
-		c.keepFormatVersion4WithoutCopies()
+		c.migrateWithoutLastNode()
 		survivors = survivors[:2]
 		c.restartSurvivors(survivors...)
-		knownissues.ExpectFailure(c, survivors[0].DeclareLost(c.newContext(), append(lost, "node5")))
+		require.NoError(c, survivors[0].DeclareLost(c.newContext(), append(lost, "node5")))
 	})
 }
 
@@ -246,21 +245,18 @@ func TestRestartOrRestoreOfAllNodesUsesNoCopy(t *testing.T) {
 	})
 }
 
-func TestReplicasWithOldDisksMarkTheRollbackAtFormatVersion4(t *testing.T) {
+func TestReplicasWithOldDisksMarkTheRollbackAfterAMigration(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, _ []model.NodeID) {
-		c.keepFormatVersion4WithoutCopies()
+		c.migrateWithoutLastNode()
 		restoreDisks := backUpNodes(c.nodes[:groupSize]...)
 		stream := c.openStream(survivors[0], survivors[1])
 		time.Sleep(10 * time.Second)
 		c.crashNodes(c.nodes...)
 		restoreDisks()
 		c.startNodes(c.nodes...)
-		var failure error
-		if state := survivors[0].GetState(); state.Streams[stream.ID] == nil && len(state.Losses) == 0 {
-			failure = fmt.Errorf("the state lacks stream %d, and Losses is empty", stream.ID)
-		}
-		knownissues.ExpectFailure(c, failure)
+		state := survivors[0].GetState()
+		require.True(c, state.Streams[stream.ID] != nil || len(state.Losses) > 0, "the state lacks the stream and a loss")
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
 
@@ -26,10 +25,8 @@ const (
 )
 
 type statusRequest struct {
-	// ReportTimeout is how long the leader waits for new heartbeats. It is zero before format version 5.
+	// ReportTimeout is how long the leader waits for new heartbeats.
 	ReportTimeout time.Duration `cbor:",omitempty"`
-	// IsVersionOnly asks for a response without Status.
-	IsVersionOnly bool `cbor:",omitempty"`
 }
 
 // minReportTimeout is the lowest effective statusRequest.ReportTimeout.
@@ -71,7 +68,7 @@ func (s *Service) requestStatus(ctx context.Context, maxDuration, extraHoldTime 
 	ctx, cancel := context.WithTimeout(ctx, maxDuration)
 	defer cancel()
 	// This finds the leader, so that the wait for heartbeats gets only the time that an election has left.
-	if extraHoldTime == 0 && s.GetState().AllowsFormat(model.FormatVersion5) {
+	if extraHoldTime == 0 {
 		if _, err := s.fetchState(ctx, 0); err != nil {
 			return nil, err
 		}
@@ -90,9 +87,6 @@ func (s *Service) requestStatus(ctx context.Context, maxDuration, extraHoldTime 
 }
 
 func (l *leader) handleStatus(ctx context.Context, request *statusRequest) (*statusResponse, error) {
-	if request.IsVersionOnly {
-		return &statusResponse{Version: l.machine.getState().Version}, nil
-	}
 	round := l.refreshReports(ctx, max(request.ReportTimeout, minReportTimeout))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

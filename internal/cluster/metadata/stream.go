@@ -57,8 +57,7 @@ type Copy struct {
 	IsConfirmed bool
 	// IsTailOnly is true if the node was added to hold Stream.Tail, and fetches no other extent.
 	IsTailOnly bool `cbor:",omitempty"`
-	// WasDropped is true for a writer or follower that is listed again, and may have deleted its files in between. It
-	// needs model.FormatVersion5.
+	// WasDropped is true for a writer or follower that is listed again, and may have deleted its files in between.
 	WasDropped bool `cbor:",omitempty"`
 }
 

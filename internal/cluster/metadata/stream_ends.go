@@ -41,13 +41,10 @@ func (m *machine) getStreamEnd(id model.StreamID) Extent {
 	return m.streamEnds[id]
 }
 
-// takeStreamEnds returns the reported ends to commit with next. Before format version 5 they stay in the leader's
-// memory. The caller holds l.mutex.
+// takeStreamEnds returns the reported ends to commit with next. The caller holds l.mutex.
 func (l *leader) takeStreamEnds(next *State) streamEnds {
 	ends := l.reportedEnds
-	if ends.deleteSealed(next); !next.AllowsFormat(model.FormatVersion5) {
-		return nil
-	}
+	ends.deleteSealed(next)
 	maps.DeleteFunc(ends, func(id model.StreamID, end Extent) bool { return !end.isAfter(l.machine.getStreamEnd(id)) })
 	l.reportedEnds = streamEnds{}
 	return ends

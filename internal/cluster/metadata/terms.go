@@ -22,9 +22,9 @@ type Term struct {
 	IsRecovery   bool
 }
 
-// startTerm makes id the last of s.Terms, from format version 5 on. s must be a clone.
+// startTerm makes id the last of s.Terms. s must be a clone.
 func (s *State) startTerm(id uint64, isRecovery bool) {
-	if !s.AllowsFormat(model.FormatVersion5) || len(s.Terms) > 0 && s.Terms[len(s.Terms)-1].ID == id {
+	if len(s.Terms) > 0 && s.Terms[len(s.Terms)-1].ID == id {
 		return
 	}
 	term := Term{ID: id, Time: s.Time, Cursor: s.Cursor, LastStreamID: s.LastStreamID, IsRecovery: isRecovery}
@@ -39,7 +39,7 @@ func (s *State) hasPreviousProcess(process model.Process) bool {
 }
 
 func (c *controller) recordColdStart(state *State) {
-	if c.isColdStart && state.AllowsFormat(model.FormatVersion5) {
+	if c.isColdStart {
 		state.ColdStartTime, c.isColdStart = state.Time, false
 	}
 }

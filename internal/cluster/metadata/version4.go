@@ -1,61 +1,50 @@
 package metadata
 
-import "flowdedup/internal/platform/model"
+import (
+	"context"
 
-// withheldFields holds the fields of State that a replica of format version 4 would drop. Until version 5 they are
-// only in the leader's memory, and the version that raises the format commits them.
-type withheldFields struct {
-	commands  map[uint64]*CommandResult
-	evictions map[model.NodeID]*Eviction
-	silences  []Silence
-	// version3RefusalsEnd is committed as a period of State.Refusals.
-	version3RefusalsEnd model.Time
-}
+	"flowdedup/internal/platform/model"
+)
 
-// restoreTo adds the fields to a clone of the committed state.
-func (w *withheldFields) restoreTo(state *State) {
-	if !state.AllowsFormat(model.FormatVersion5) {
-		state.Evictions = cloneMap(w.evictions)
-		state.Commands = cloneMap(w.commands)
-		state.Silences = w.silences
-		state.version3RefusalsEnd = w.version3RefusalsEnd
+// A node reads the metadata of format versions 3 and 4, but never runs at them: a leader migrates such a state before
+// it answers a heartbeat, and a node starts its pipeline only with a state that a heartbeat has returned.
+
+// migrateState raises a committed state of format version 3 or 4 to the latest version, in one entry. That is a
+// snapshot, because replicas of different releases can have dropped different fields.
+func (s *Service) migrateState(ctx context.Context) error {
+	base := s.machine.getState()
+	if base.AllowsFormat(model.FormatVersion5) {
+		return nil
 	}
+	s.config.Logger.Info("migrating the cluster", "from_format_version", base.FormatVersion,
+		"to_format_version", model.LatestFormatVersion)
+	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(base.buildMigratedState(s.getRecord()))})
 }
 
-// takeFrom removes the fields from a state that is about to be proposed.
-func (w *withheldFields) takeFrom(state *State) {
-	if !state.AllowsFormat(model.FormatVersion5) {
-		w.evictions, state.Evictions = state.Evictions, map[model.NodeID]*Eviction{}
-		w.commands, state.Commands = state.Commands, map[uint64]*CommandResult{}
-		w.silences, state.Silences = state.Silences, nil
-		w.version3RefusalsEnd, state.version3RefusalsEnd = state.version3RefusalsEnd, 0
+// buildMigratedState returns the version that follows s.
+func (s *State) buildMigratedState(record *clusterRecord) *State {
+	next := s.clone()
+	next.Version++
+	if record.Version4Expiry != nil && len(next.Expiry.Gaps) == 0 {
+		next.Expiry = *record.Version4Expiry
 	}
+	next.Version5From = s.Settings.GetEpochStart(s.Frontier + 1)
+	if !s.AllowsFormat(model.FormatVersion4) {
+		next.Version4From = next.Version5From
+	}
+	next.setFormatVersion(model.LatestFormatVersion)
+	// These versions do not record every refusal, so one may have torn any trace that is open at the frontier.
+	from := s.GetFinalRefusalsEnd()
+	next.addRefusal(s, model.TimeRange{From: from, To: max(s.Time, from) + 1})
+	return next
 }
 
-// A restored backup of an earlier release needs State.Expiry to outlive the leader. Replicas of every release store an
-// entry unchanged, so before version 5 each delta repeats the field. The snapshot that replaces a replica's entries
-// omits it, as that of an earlier release does. The clusterRecord has a copy for a leader that starts from there.
-
-// encodeStoredSnapshot is encodeSnapshot for the row that every replica derives itself.
+// encodeStoredSnapshot is encodeSnapshot for the row that every replica derives itself. Before format version 5 that
+// row has no Expiry, and a replica that applies its remaining entries must derive the same row as the others have.
 func encodeStoredSnapshot(state *State) []byte {
 	stored := *state
 	if !state.AllowsFormat(model.FormatVersion5) {
 		stored.Expiry = Expiry{}
 	}
 	return encodeSnapshot(&stored)
-}
-
-// getVersion4Expiry returns the value of clusterRecord.Version4Expiry.
-func (s *State) getVersion4Expiry() *Expiry {
-	if s.AllowsFormat(model.FormatVersion5) || len(s.Expiry.Gaps) == 0 {
-		return nil
-	}
-	return new(s.Expiry)
-}
-
-// restoreExpiry completes a new leader's clone of the committed state.
-func (r *clusterRecord) restoreExpiry(state *State) {
-	if r.Version4Expiry != nil && !state.AllowsFormat(model.FormatVersion5) && len(state.Expiry.Gaps) == 0 {
-		state.Expiry = *r.Version4Expiry
-	}
 }

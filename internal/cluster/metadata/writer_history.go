@@ -11,7 +11,7 @@ import (
 const maxFinishedStreamCount = 128
 
 // WriterHistory lists the streams that the processes of one data directory have written, and the terms in which they
-// did. Unlike processHistory, it outlasts the process and the logs. It is empty before format version 5.
+// did. Unlike processHistory, it outlasts the process and the logs.
 type WriterHistory struct {
 	ClusterID, InstanceID uint64
 	EpochLength           time.Duration

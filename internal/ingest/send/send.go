@@ -51,7 +51,7 @@ type Result struct {
 // malformed or cannot be delivered, and returns what was acknowledged even then. A file without spans is an error.
 func (s *Sender) SendFile(ctx context.Context, file io.Reader) (result Result, err error) {
 	var mutex sync.Mutex
-	scanner := otlp.Scanner{AllowsSharedContexts: func() bool { return true }} // The endpoint knows its format version.
+	var scanner otlp.Scanner
 	var batch summary.Batch
 	rules := model.EpochRules{Current: new(model.IdentityRules)}
 	requests, failureContext := errgroup.WithContext(ctx)

@@ -104,7 +104,7 @@ func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection R
 				offered.account.usage[quota.RetriedSpans] += spanCount
 			}
 		} else {
-			if rejection.HasOthers = true; limit.HasFixedRate() && state.AllowsFormat(model.FormatVersion5) {
+			if rejection.HasOthers = true; limit.HasFixedRate() {
 				m.deliveries.Add(offered.account.name, quota.Delivery{
 					SpanCount: offered.spanCount, FirstArrival: m.view.GetTime(),
 					MaxDelay: delays[offered.name].Max, Delays: delays[offered.name].Histogram,

@@ -30,7 +30,7 @@ type recurredNamesResponse struct{ Hashes []summary.ServiceHash }
 // other members, so that the limit of a pattern accepts a service whose client moves to localNode.
 func (m *Meter) FetchRecurredNames(ctx context.Context, localNode model.NodeID) error {
 	for previousNode := localNode; ; {
-		if state := m.view.GetState(); state.AllowsFormat(model.FormatVersion5) && m.needsRecurredNames() {
+		if state := m.view.GetState(); m.needsRecurredNames() {
 			var calls sync.WaitGroup
 			nodes := slices.Sorted(maps.Keys(state.Members))
 			start := slices.Index(nodes, previousNode) + 1

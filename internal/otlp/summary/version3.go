@@ -10,29 +10,6 @@ import (
 // In format version 3, a run has no entryFlag and no durations. Its byte at flagsOffset is sharedTemplateFlag plus
 // the coarse bin of its longest root.
 
-// AppendVersion3Run is AppendRun for a section of format version 3. The run must be from a Batch.
-func (w *SectionWriter) AppendVersion3Run(run Run) Run {
-	if run.GetKind() != Spans {
-		return w.AppendRun(run)
-	}
-	var rootDuration model.DurationCode
-	for slot := range run.getRootSlotCount() {
-		rootDuration = run.getDuration(slot)
-	}
-	idOffset, templateOffset := run.getIDOffset(), run.getTemplateOffset()
-	for index := range run.getParentCount() {
-		if getWord(run[idOffset:], run.GetSpanCount()+index) == 0 {
-			rootDuration = rootDuration.SelectLonger(run.getDuration(run.getRootSlotCount() + index))
-		}
-	}
-	start, bin := len(w.Output), model.BinIndex(0)
-	if rootDuration != model.NoDuration {
-		bin = model.GetCoarseBinIndex(rootDuration.GetDuration())
-	}
-	w.Output = append(append(append(w.Output, run[:flagsOffset]...), byte(bin)), run[idOffset:templateOffset]...)
-	return w.finishRun(start, run[templateOffset:])
-}
-
 // ConvertVersion3Section converts the runs of a section of format version 3, and appends them as a new section.
 // Its roots have coarse durations and its other spans have none.
 func (w *SectionWriter) ConvertVersion3Section(section []byte, layout Layout) {
@@ -70,7 +47,7 @@ func (w *SectionWriter) ConvertVersion3Section(section []byte, layout Layout) {
 		}
 		template = append(template[:0], section[templateOffset:][:templateSize]...)
 		for index := range spanCount {
-			// AppendVersion3Run leaves the flag, which readers of version 3 ignore.
+			// A later release that ran at version 3 has left the flag set.
 			template[serviceHashSize+index] &^= entryFlag
 		}
 		w.finishRun(start, template)

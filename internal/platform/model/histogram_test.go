@@ -52,13 +52,19 @@ func TestHistogramBinsContainTheirDurationsWithinTenPercent(t *testing.T) {
 	}
 }
 
+// findCoarseBin returns the bin of duration in format version 3.
+func findCoarseBin(duration time.Duration) model.BinIndex {
+	for index := model.BinIndex(0); ; index++ {
+		if _, to := index.GetBounds(); duration < to {
+			return index
+		}
+	}
+}
+
 func TestCoarseBinsKeepTheirBounds(t *testing.T) {
-	require.EqualValues(t, 39, model.GetCoarseBinIndex(time.Second))
+	require.EqualValues(t, 39, findCoarseBin(time.Second))
 	from, to := model.EncodeCoarseBin(39).GetBinIndex().GetBounds()
 	require.Equal(t, []time.Duration{786432 * time.Microsecond, 1048576 * time.Microsecond}, []time.Duration{from, to})
-	fine := model.Histogram{{Index: model.GetBinIndex(800 * time.Millisecond), Count: 2}}
-	fine.Add(model.GetBinIndex(900*time.Millisecond), 3)
-	require.Equal(t, model.Histogram{{Index: 39, Count: 5}}, fine.ConvertToCoarse())
 }
 
 func TestRankBoundsHoldWithCoarseAndFineBins(t *testing.T) {
@@ -68,7 +74,7 @@ func TestRankBoundsHoldWithCoarseAndFineBins(t *testing.T) {
 		for _, microseconds := range rapid.SliceOfN(rapid.IntRange(0, 3000), 1, 50).Draw(t, "durations") {
 			duration, getBin := time.Duration(microseconds)*time.Microsecond, model.GetBinIndex
 			if rapid.Bool().Draw(t, "isCoarse") {
-				getBin = model.GetCoarseBinIndex
+				getBin = findCoarseBin
 			}
 			histogram.Merge(model.Histogram{{Index: getBin(duration), Count: 1}})
 			durations = append(durations, duration)

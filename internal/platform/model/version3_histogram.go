@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 )
@@ -15,24 +14,8 @@ func getCoarseLowerBound(index BinIndex) time.Duration {
 	return time.Duration(min(uint64(int(index)-2*shift)<<shift, maxMicroseconds)) * time.Microsecond
 }
 
-// GetCoarseBinIndex returns the bin of duration in format version 3.
-func GetCoarseBinIndex(duration time.Duration) BinIndex {
-	microseconds := uint64(max(duration.Microseconds(), 0))
-	shift := max(bits.Len64(microseconds)-2, 0)
-	return BinIndex(2*shift) + BinIndex(microseconds>>shift)
-}
-
-// EncodeCoarseBin returns the code for a duration of which only the result of GetCoarseBinIndex is known.
+// EncodeCoarseBin returns the code for a duration of which only the coarse bin is known.
 func EncodeCoarseBin(index BinIndex) DurationCode { return DurationCode(index + 1) }
-
-// ConvertToCoarse returns h with the count of each bin in the coarse bin of its midpoint.
-func (h Histogram) ConvertToCoarse() (coarse Histogram) {
-	for _, bin := range h {
-		from, to := bin.Index.GetBounds()
-		coarse.Add(GetCoarseBinIndex(from+(to-from)/2), bin.Count)
-	}
-	return coarse
-}
 
 // hasOverlappingBins reports whether h has both coarse and fine bins, as it can in the bucket of an upgrade.
 func (h Histogram) hasOverlappingBins() bool {

@@ -265,8 +265,8 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 // commitProgress replicates the cursor, the finished ranges after it and the skips, if they differ from state.
 func (w *worker) commitProgress(ctx context.Context, state *registry.ShardState) error {
 	w.removeFinished()
-	progress, isVersion5 := w.getProgress(), w.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
-	if state.HasExportProgress(progress) || !isVersion5 && progress.Cursor <= state.ExportCursor {
+	progress := w.getProgress()
+	if state.HasExportProgress(progress) {
 		return nil
 	}
 	// The commit outlives the leadership, so that a planned transfer rarely causes a resend.

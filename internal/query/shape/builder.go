@@ -15,9 +15,6 @@ const maxSampleSize = 8 << 20
 // Builder computes the encoded shape of a trace of any size. Only the top of a large forest is encoded, so it
 // keeps the roots and the spans that start first. The zero value is ready.
 type Builder struct {
-	// IsBeforeVersion5 restricts Encode to the encodings that releases before model.FormatVersion5 read.
-	IsBeforeVersion5 bool
-
 	spans []otlp.SpanDescription
 	size  int
 	// trimmed is nil until trimSpans has removed a span.
@@ -84,11 +81,7 @@ func (b *Builder) trimSpans() {
 func (b *Builder) Encode(spanCount, durationBand int) []byte {
 	built := b.buildShape(spanCount)
 	built.DurationThreshold = b.rules.GetBandThreshold(durationBand)
-	if b.IsBeforeVersion5 {
-		b.encoded = built.appendVersion(b.encoded[:0], encodingVersion)
-	} else {
-		b.encoded = built.AppendEncoding(b.encoded[:0])
-	}
+	b.encoded = built.AppendEncoding(b.encoded[:0])
 	return b.encoded
 }
 

@@ -33,7 +33,7 @@ func TestBuilderKeepsTheTopOfALargeTrace(t *testing.T) {
 	require.Equal(t, expected.AppendEncoding(nil), builder.Encode(spanCount, 0))
 }
 
-func TestBuilderListsTheServicesOfTrimmedSpansFromFormatVersion5(t *testing.T) {
+func TestBuilderListsTheServicesOfTrimmedSpans(t *testing.T) {
 	const spanCount = 200_000
 	builder := Builder{spans: []otlp.SpanDescription{newSpan(1, 0, "etl", "run")}}
 	for id := uint64(2); id < spanCount; id++ {
@@ -46,9 +46,6 @@ func TestBuilderListsTheServicesOfTrimmedSpansFromFormatVersion5(t *testing.T) {
 	decoded, err := new(Decoder).Decode(builder.Encode(spanCount, 0))
 	require.NoError(t, err)
 	require.Equal(t, omittedServices{"etl": false, "database": false}, decoded.getOmittedServices())
-
-	builder.IsBeforeVersion5 = true
-	require.EqualValues(t, plainVersion, builder.Encode(spanCount, 0)[0])
 }
 
 func TestFilterMatchesConditionsInDifferentParts(t *testing.T) {

@@ -44,13 +44,12 @@ func (a *NoveltyAnalysis) visitRelevantOmissions(flow *Shape, visit func(feature
 }
 
 // NewOmissionFilter selects the known flows whose whole shapes can change a cause, once the features of their stored
-// shapes are marked. If those had the omission features, as they do from format version 5 on, hasOmissionFeatures makes
-// the filter empty unless there is such a flow.
-func (a *NoveltyAnalysis) NewOmissionFilter(hasOmissionFeatures bool) OmissionFilter {
+// shapes are marked. The filter is empty unless there is such a flow.
+func (a *NoveltyAnalysis) NewOmissionFilter() OmissionFilter {
 	filter := OmissionFilter{}
 	for _, flow := range a.flows {
 		a.visitRelevantOmissions(flow, func(feature uint64) {
-			if !hasOmissionFeatures || a.isKnown[feature] {
+			if a.isKnown[feature] {
 				filter[feature] = true
 			}
 		})

@@ -51,9 +51,8 @@ func (f *fetcher) storeTraces(
 	job := &fetchJob{
 		lifetime: ctx, items: make([]fetchItem, 0, len(windows)), newestStart: getNewestStart(windows),
 		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,
-		merger: traceMerger{Service: f.Service, needsShape: !f.isForLinks},
+		merger: traceMerger{Service: f.Service, needsShape: !f.isForLinks, canJoin: true},
 	}
-	job.merger.canJoin = f.config.Metadata.GetState().AllowsFormat(model.FormatVersion4)
 	for index, source := range windows {
 		if source.SpanCount > maxBatchedTraceSpans {
 			job.largeIndexes = append(job.largeIndexes, index)

@@ -1,18 +1,13 @@
 package materialize_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
-	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
 
@@ -55,30 +50,4 @@ func checkBucketBeforeHubIsSealed(t *testing.T, sourceCount int) (failure error)
 		}
 	})
 	return failure
-}
-
-func TestExpiryWaitsForTheExportAtFormatVersion4(t *testing.T) {
-	var hasFlushed atomic.Bool
-	synctest.Test(t, func(t *testing.T) {
-		p := newPipeline(1, []*trace{newTrace(0, 0, 2)})
-		p.flushExport = func(_ context.Context, _ model.Shard, expiringBefore model.Time) error {
-			if expiringBefore > origin {
-				hasFlushed.Store(true)
-			}
-			return nil
-		}
-		f := startFixture(t, 1, p)
-		f.runUntil(4 * bucket)
-		require.Len(t, f.readGroups(), 1)
-		f.EditState(func(state *metadata.State) {
-			state.FormatVersion, state.Time = model.FormatVersion4, f.GetTime().Add(2*state.Limits.Retention)
-		})
-		time.Sleep(2 * time.Minute)
-		require.Greater(t, f.GetSummary(0).ExpiredBefore, origin)
-	})
-	var failure error
-	if !hasFlushed.Load() {
-		failure = errors.New("the group was removed without a call of FlushExport")
-	}
-	knownissues.ExpectFailure(t, failure)
 }

@@ -101,7 +101,7 @@ func (t *traversal) canPostpone(numbers []int) bool {
 		to, _ := slices.BinarySearch(numbers, added.to)
 		memberCount += to - from
 	}
-	return memberCount <= maxScanMembers && t.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
+	return memberCount <= maxScanMembers
 }
 
 // postponeMember plans a task in place of the member of added with number.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 )
 
@@ -109,16 +108,14 @@ func TestSecondLargeMemberDelaysNoUnrelatedBucket(t *testing.T) {
 	}
 }
 
-func TestPostponedMemberSealsNoBucketThatLacksALargeRepresentativeOfVersion4(t *testing.T) {
+func TestPostponedMemberSealsNoBucketThatLacksALargeRepresentative(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		representative, member := newLargeTrace(newTrace(1, 0, 2)), newLargeTrace(newTrace(2, 2*bucket, 0))
 		p := newPipeline(1, []*trace{representative, member, newTrace(3, 2*bucket, 4, 2)})
 		p.traceSize, p.chunkDelay, p.blockedID = 1<<30, 2*time.Second, representative.ID
 		f := startFixture(t, 1, p)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
 		f.reportInterval()
 		time.Sleep(10 * time.Second)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
 		f.reportUntilDeadline(origin + 2*bucket)
 		require.NotContains(t, f.readGroups(), representative.TraceKey)
 		require.False(t, f.isSealed(origin))
@@ -148,21 +145,6 @@ func TestLostPostponedMemberMarksItsBucket(t *testing.T) {
 		require.Equal(t, listKeys(representative), f.readGroups()[representative.TraceKey].Members)
 		require.True(t, f.isSealed(origin))
 		require.True(t, f.GetSummary(0).Buckets[0].MayHaveLostSpans)
-	})
-}
-
-func TestNoMemberIsPostponedAtFormatVersion4(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		large, representative := newLargeTrace(newTrace(1, 0, 0)), newTrace(2, 1, 2, 1)
-		p := newPipeline(1, []*trace{large, representative})
-		p.traceSize, p.blockedID = 1<<30, large.ID
-		f := startFixture(t, 1, p)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
-		f.reportUntilDeadline(origin)
-		require.Empty(t, f.GetSummary(0).LargeBuckets)
-		close(p.unblocked)
-		f.waitUntilIdle()
-		require.Equal(t, listKeys(representative, large), f.readGroups()[representative.TraceKey].Members)
 	})
 }
 

@@ -99,7 +99,7 @@ func (m *lateMarker) advanceCursor(ctx context.Context) error {
 }
 
 func (m *lateMarker) markLateTraces(ctx context.Context, traces []model.TraceKey) error {
-	if len(traces) == 0 || !m.config.Metadata.GetState().AllowsFormat(model.FormatVersion4) {
+	if len(traces) == 0 {
 		return nil
 	}
 	traces, err := m.config.Index.SelectLateTraces(ctx, traces, m.cursor)

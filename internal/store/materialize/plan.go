@@ -76,7 +76,7 @@ func (t *traversal) addMember(added addition, candidate *neighbor) {
 	// A further group's leaf takes no memory, row or task, so all groups of a hub fit in one plan. The weight of
 	// every 16th budgeted member bounds those that enforceBudgets drops.
 	isSampled := added.isBudgeted && candidate.number%16 == 0
-	if isFree := isExtension && entry.isAdmitted && added.isLeaf && !isSampled && t.sharesLists; !isFree {
+	if isFree := isExtension && entry.isAdmitted && added.isLeaf && !isSampled; !isFree {
 		p.weight += 1 + len(candidate.LinkTargets)
 	}
 	entry.isAdmitted = true

@@ -162,7 +162,7 @@ func TestGroupsCoverGuaranteedReachAcrossAnUpgrade(t *testing.T) {
 	testGuaranteedReach(t, origin+randomDuration/2)
 }
 
-// testGuaranteedReach uses format version 3 for the reports before upgradeAt.
+// testGuaranteedReach uses format version 5 for the reports before upgradeAt.
 func testGuaranteedReach(t *testing.T, upgradeAt model.Time) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -174,8 +174,8 @@ func testGuaranteedReach(t *testing.T, upgradeAt model.Time) {
 				f := startFixture(t, seed, p)
 				for f.reported < origin+randomDuration {
 					f.EditState(func(state *metadata.State) {
-						if state.FormatVersion = model.FormatVersion3; f.reported >= upgradeAt {
-							state.FormatVersion = model.FormatVersion4
+						if state.FormatVersion = model.FormatVersion5; f.reported >= upgradeAt {
+							state.FormatVersion = model.FormatVersion6
 						}
 					})
 					f.reportInterval()

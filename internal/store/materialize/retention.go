@@ -19,12 +19,8 @@ const (
 func (w *worker) runRetention(ctx context.Context) error {
 	// Starting from the origin repeats the last expiry, which an earlier leader may not have finished.
 	expiredBefore := w.settings.GetBucket(w.settings.Origin).From
-	for startTime := time.Now(); ; {
-		state := w.config.Metadata.GetState()
-		before := state.GetExpiryHorizon()
-		if !state.AllowsFormat(model.FormatVersion5) {
-			before = getVersion4Horizon(state, time.Since(startTime))
-		}
+	for {
+		before := w.config.Metadata.GetState().GetExpiryHorizon()
 		var shardID model.Shard
 		err := w.shard.Read(func(snapshot *registry.Snapshot) {
 			shardID = snapshot.State.Progress.Shard
@@ -32,7 +28,7 @@ func (w *worker) runRetention(ctx context.Context) error {
 		})
 		if err == nil && before > expiredBefore {
 			// Only a committed horizon is final, and hides its buckets from reads.
-			if w.config.FlushExport != nil && state.AllowsFormat(model.FormatVersion5) {
+			if w.config.FlushExport != nil {
 				w.flushExport(ctx, shardID, before)
 			}
 			expiredBefore, err = before, w.shard.ExpireBuckets(ctx, before)

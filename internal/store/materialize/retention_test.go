@@ -2,7 +2,6 @@ package materialize_test
 
 import (
 	"context"
-	"maps"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,50 +15,18 @@ import (
 
 // A node that is cut off from the metadata leader keeps its state while its clock runs on.
 func TestShardExpiresOnlyWhatTheMetadataHasCommitted(t *testing.T) {
-	for _, version := range []model.FormatVersion{model.FormatVersion4, model.FormatVersion5} {
-		synctest.Test(t, func(t *testing.T) {
-			stored := newTrace(0, 0, 2)
-			f := startFixture(t, 1, newPipeline(1, []*trace{stored}))
-			f.runUntil(4 * bucket)
-			f.EditState(func(state *metadata.State) { state.FormatVersion, state.Time = version, f.GetTime() })
-			retention, end := f.GetState().Limits.Retention, stored.Start+bucket
-			f.Time.Add(2 * retention.Milliseconds())
-			time.Sleep(2 * time.Minute)
-			require.Len(t, f.readGroups(), 1)
-
-			f.EditState(func(state *metadata.State) {
-				if version == model.FormatVersion4 {
-					state.Time = end.Add(retention)
-				} else {
-					state.Expiry.Horizon = end
-				}
-			})
-			f.WaitUntil("the bucket expires", func() bool { return f.GetSummary(0).ExpiredBefore == end })
-		})
-	}
-}
-
-func TestRestoreBeforeVersion5ExpiresNoBucketEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, 1, newPipeline(1, []*trace{newTrace(0, 0, 2)}))
+		stored := newTrace(0, 0, 2)
+		f := startFixture(t, 1, newPipeline(1, []*trace{stored}))
 		f.runUntil(4 * bucket)
-		retention := f.GetState().Limits.Retention
-		downtime := model.TimeRange{From: f.GetTime(), To: f.GetTime().Add(2 * retention)}
-		f.EditState(func(state *metadata.State) {
-			state.FormatVersion, state.Time = model.FormatVersion4, downtime.To
-			state.Expiry = metadata.Expiry{Gaps: []model.TimeRange{downtime}, RestoredBefore: downtime.From}
-		})
+		f.EditState(func(state *metadata.State) { state.Time = f.GetTime() })
+		retention, end := f.GetState().Limits.Retention, stored.Start+bucket
+		f.Time.Add(2 * retention.Milliseconds())
 		time.Sleep(2 * time.Minute)
 		require.Len(t, f.readGroups(), 1)
 
-		f.EditState(func(state *metadata.State) {
-			options := &metadata.Options{Limits: model.Limits{Retention: 3 * retention}}
-			state.Members = maps.Clone(state.Members)
-			state.Members["other"] = &metadata.Member{Options: options, IsDown: true}
-			state.Time = state.Time.Add(2 * retention)
-		})
-		time.Sleep(2 * time.Minute)
-		require.Len(t, f.readGroups(), 1, "a member has a longer option")
+		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = end })
+		f.WaitUntil("the bucket expires", func() bool { return f.GetSummary(0).ExpiredBefore == end })
 	})
 }
 

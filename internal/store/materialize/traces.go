@@ -36,7 +36,7 @@ type traceMerger struct {
 	source window
 	spans  otlp.Merger
 	isLost bool
-	// canJoin is true if each trace has one chunk, and all readers normalize it.
+	// canJoin is true if each trace has one chunk.
 	canJoin bool
 
 	needsShape bool
@@ -99,7 +99,6 @@ func (m *traceMerger) finishTrace() (*storedTrace, error) {
 		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", m.source.id, spanCount, m.source.SpanCount)
 	}
 	if m.result = (storedTrace{spanCount: spanCount}); m.needsShape {
-		m.builder.IsBeforeVersion5 = !m.config.Metadata.GetState().AllowsFormat(model.FormatVersion5)
 		m.result.shape = m.builder.Encode(m.source.SpanCount, m.source.DurationBand)
 	}
 	return &m.result, nil

@@ -140,19 +140,6 @@ func TestLargeTraceDelaysNoLaterBucket(t *testing.T) {
 	})
 }
 
-func TestLargeTraceAddsNoStateAtFormatVersion4(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPipeline(1, []*trace{newLargeTrace(newTrace(1, 0, 2))})
-		p.traceSize, p.blockedID = 1<<30, makeID(1)
-		f := startFixture(t, 1, p)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
-		f.reportInterval()
-		f.WaitUntil("the claim is deferred", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
-		require.Empty(t, f.GetSummary(0).LargeBuckets)
-		require.Zero(t, f.GetSummary(0).OthersSealedTo)
-	})
-}
-
 func TestEveryPartOfALargeRepresentativeIsObservedWithItsFingerprint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPipeline(1, []*trace{newLargeTrace(newTrace(1, 0, 2))})

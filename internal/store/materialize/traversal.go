@@ -23,9 +23,8 @@ type traversal struct {
 	// isBudgetSpent is true for the buckets in which a reservation was not granted in full.
 	isBudgetSpent map[model.Time]bool
 	plan          plan
-	// planLimit is getPlanLimit, and sharesLists is registry.Shard.UsesSegments.
+	// planLimit is getPlanLimit.
 	planLimit   int
-	sharesLists bool
 	commitCount int
 	// provisionalBuckets lists the provisional groups that existed when the traversal began.
 	provisionalBuckets []model.Time
@@ -63,7 +62,7 @@ func newTraversal(l *linkWorker, maxAnchor model.Time, provisionalBuckets []mode
 		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
 		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{},
 		provisionalBuckets: provisionalBuckets,
-		planLimit:          l.getPlanLimit(), sharesLists: l.shard.UsesSegments(), lease: l.shard.NewSnapshotLease(),
+		planLimit:          l.getPlanLimit(), lease: l.shard.NewSnapshotLease(),
 	}
 }
 

@@ -66,9 +66,3 @@ func (c *Client) proposeCommand(
 ) (commandResult, error) {
 	return checkRejection(callShard(ctx, c, proposeMethod, shard, encodeCommand(kind, body)))
 }
-
-// AdvanceExportCursor raises ShardState.ExportCursor to sequence, the first addition not yet exported.
-func (c *Client) AdvanceExportCursor(ctx context.Context, shard model.Shard, sequence uint64) error {
-	_, err := c.proposeCommand(ctx, shard, exportCommand, sequence)
-	return err
-}

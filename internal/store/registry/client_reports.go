@@ -40,9 +40,6 @@ type reportContent struct {
 // A report with content applies only if all of these cursors equal report.Range.From. A report
 // without content advances each cursor that is in report.Range.
 func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
-	if !c.view.GetState().AllowsFormat(model.FormatVersion4) {
-		report = convertReportToVersion3(report)
-	}
 	var cursors []model.Time
 	for _, part := range splitReport(report, report.Range.From >= c.view.GetState().GetStoredMarksStart()) {
 		part.Acknowledged = min(c.view.GetState().Reported, report.Range.From)

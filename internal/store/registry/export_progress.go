@@ -19,12 +19,9 @@ type ExportProgress struct {
 	Ranges SequenceRanges `cbor:",omitempty"`
 }
 
-// RecordExportProgress raises ShardState.ExportCursor. From model.FormatVersion5 on, the same command raises
-// ShardState.ExportSkips and extends ShardState.ExportedRanges.
+// RecordExportProgress raises ShardState.ExportCursor and ShardState.ExportSkips, and
+// extends ShardState.ExportedRanges.
 func (c *Client) RecordExportProgress(ctx context.Context, shard model.Shard, progress ExportProgress) error {
-	if !c.view.GetState().AllowsFormat(model.FormatVersion5) {
-		return c.AdvanceExportCursor(ctx, shard, progress.Cursor)
-	}
 	_, err := c.proposeCommand(ctx, shard, exportProgressCommand, progress)
 	return err
 }

@@ -92,6 +92,14 @@ func (f *fixture) putRecord(writer *registry.Writer, member registry.Member, dat
 	})
 }
 
+// commit uses the commands of the fixture's format version.
+func (f *fixture) commit(writer *registry.Writer, outcome registry.Outcome) error {
+	if f.GetState().FormatVersion == model.FormatVersion3 {
+		return writer.CommitVersion3(f.t.Context(), outcome)
+	}
+	return writer.Commit(f.t.Context(), outcome)
+}
+
 // storeClaims stores every queued claim with data and links.
 func (f *fixture) storeClaims(data []byte, links ...model.TraceID) {
 	ids, claims := f.listTasks(registry.CompleteClaims)
@@ -99,7 +107,7 @@ func (f *fixture) storeClaims(data []byte, links ...model.TraceID) {
 	for _, claim := range claims {
 		f.putRecord(writer, claim, data, links...)
 	}
-	require.NoError(f.t, writer.Commit(f.t.Context(), registry.Outcome{Finished: ids}))
+	require.NoError(f.t, f.commit(writer, registry.Outcome{Finished: ids}))
 }
 
 // sealBuckets finishes the reports and the link work before to.
@@ -111,7 +119,7 @@ func (f *fixture) sealBuckets(to model.Time) {
 	for _, id := range ids {
 		outcome.Finished = append(outcome.Finished, id.GetActivatedID())
 	}
-	require.NoError(f.t, f.getLeader().NewWriter(to).Commit(f.t.Context(), outcome))
+	require.NoError(f.t, f.commit(f.getLeader().NewWriter(to), outcome))
 	require.Equal(f.t, to, f.GetSummary(0).Progress.Cursor)
 }
 

@@ -241,7 +241,7 @@ func listEmptyFlows(records []*Record) []Flow {
 func (s *Snapshot) inheritFirstBuckets(flows []Flow, state *metadata.State) (ends []model.Time) {
 	ends = s.inheritFlows(flows)
 	for index := range flows {
-		if flow := &flows[index]; flow.FirstWhole == 0 && state.AllowsFormat(model.FormatVersion5) {
+		if flow := &flows[index]; flow.FirstWhole == 0 {
 			if flow.FirstWhole = NoWholeRecord; ends[index] != 0 {
 				flow.FirstWhole = s.findFirstWhole(flow, state)
 			}
@@ -305,7 +305,6 @@ func (f *Flow) addRecord(record *Record, settings model.Settings) {
 type flowPage struct {
 	// Entries has the fingerprint of each flow, and its entry after a varint size.
 	Entries []byte `cbor:",omitempty"`
-	version3FlowPage
 }
 
 // listFlows returns a page with one item.
@@ -318,16 +317,10 @@ func (s *Snapshot) listFlows(rows scan) page[flowPage] {
 		// A decoded flow is several times as large.
 		return struct{}{}, 2 * (idSize + len(value.data))
 	}).Next
-	if !rows.AcceptsEntries {
-		item = s.convertFlowPageToVersion3(item)
-	}
 	return page[flowPage]{Items: []flowPage{item}, Next: next}
 }
 
 func (p flowPage) decodeFlows() (flows []Flow, err error) {
-	if len(p.Entries) == 0 {
-		return p.decodeVersion3Flows()
-	}
 	packed := decoder{data: p.Entries}
 	for packed.hasMore() && err == nil {
 		flow := Flow{Fingerprint: packed.readID()}

@@ -40,7 +40,7 @@ func TestSumsOfLateCountsEqualTheirBucketsAcrossAnUpgradeAndExpiry(t *testing.T)
 		}
 		for index := range model.Time(bucketCount) {
 			if index == upgradeIndex {
-				f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
+				f.EditState(func(state *metadata.State) { state.FormatVersion = model.LatestFormatVersion })
 			}
 			report, end := makeReport(origin+index*bucket, 0, 0, 1), index+1
 			for _, service := range services {

@@ -11,8 +11,7 @@ import (
 
 var hasLateMarkMethod = method[model.TraceKey, bool]{Name: "registry.HasLateMark", Lane: transport.BulkLane}
 
-// MarkLateTraces records that traces, which are members of the shard's groups, have late spans. It needs
-// model.FormatVersion4.
+// MarkLateTraces records that traces, which are members of the shard's groups, have late spans.
 func (s *Shard) MarkLateTraces(ctx context.Context, traces []model.TraceKey) error {
 	_, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, encodeCommand(markLateCommand, traces))
 	return err
@@ -20,9 +19,6 @@ func (s *Shard) MarkLateTraces(ctx context.Context, traces []model.TraceKey) err
 
 // HasLateMark reports whether the shard of member.Record has recorded that member.Trace has late spans.
 func (c *Client) HasLateMark(ctx context.Context, member Member) (bool, error) {
-	if !c.view.GetState().AllowsFormat(model.FormatVersion4) {
-		return false, nil
-	}
 	return callShard(ctx, c, hasLateMarkMethod, c.getShard(member.Record), member.Trace)
 }
 

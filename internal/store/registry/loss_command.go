@@ -25,5 +25,5 @@ func (m shardMachine) BuildLossCommand() []byte {
 		}
 		body.LossyBuckets = append(body.LossyBuckets, start)
 	}
-	return appendUpdate(m.owner.newRowBuffer().current, &body)
+	return appendUpdate(newRowBuffer().current, &body)
 }

@@ -9,7 +9,6 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry/registrytest"
 )
@@ -32,24 +31,20 @@ func (f *fixture) forceLaggingReplica(commit func()) (survivor *consensustest.No
 }
 
 func TestForcedShardMarksARepeatedReportBeyondItsCursor(t *testing.T) {
-	for version := model.OldestFormatVersion; version <= model.LatestFormatVersion; version++ {
-		synctest.Test(t, func(t *testing.T) {
-			f := startFixture(t)
-			f.EditState(func(state *metadata.State) { state.FormatVersion = version })
-			submitReports := func() {
-				f.Time.Store(int64(origin + 3*bucket + registrytest.Window))
-				f.submitEmptyReport(origin + 2*bucket)
-				f.submitReport(makeReport(origin+2*bucket, 1, 0, 1))
-			}
-			survivor := f.forceLaggingReplica(submitReports)
-			submitReports()
-			f.submitEmptyReport(origin + 3*bucket)
-			f.submitReport(makeReport(origin+3*bucket, 1, 0, 1))
-			expected := []model.TimeRange{{From: origin + bucket, To: origin + 3*bucket}}
-			require.Equal(t, expected, f.shards[survivor.Node].ListLossyBuckets())
-			require.LessOrEqual(t, f.GetSummary(0).FormatVersion, int(version))
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		submitReports := func() {
+			f.Time.Store(int64(origin + 3*bucket + registrytest.Window))
+			f.submitEmptyReport(origin + 2*bucket)
+			f.submitReport(makeReport(origin+2*bucket, 1, 0, 1))
+		}
+		survivor := f.forceLaggingReplica(submitReports)
+		submitReports()
+		f.submitEmptyReport(origin + 3*bucket)
+		f.submitReport(makeReport(origin+3*bucket, 1, 0, 1))
+		expected := []model.TimeRange{{From: origin + bucket, To: origin + 3*bucket}}
+		require.Equal(t, expected, f.shards[survivor.Node].ListLossyBuckets())
+	})
 }
 
 func TestForcedShardMarksOnlyBothEndsOfALongDowntime(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 
 // storeEarlierRecords stores a record of flow 0 with NoMark in each bucket from the origin to lastEarlierBucket.
 func (f *fixture) storeEarlierRecords(editRecord func(*registry.Representative)) {
-	f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
+	f.EditState(func(state *metadata.State) { state.Version5From = lastEarlierBucket + bucket })
 	for start := origin; start <= lastEarlierBucket; start += bucket {
 		f.Time.Store(int64(start))
 		f.submitReport(makeReport(start, 1, 0, 1))
@@ -30,12 +30,9 @@ func (f *fixture) storeEarlierRecords(editRecord func(*registry.Representative))
 		}
 		editRecord(&record)
 		writer.PutRepresentative(record)
-		require.NoError(f.t, writer.Commit(f.t.Context(), registry.Outcome{Finished: ids}))
+		require.NoError(f.t, writer.CommitVersion3(f.t.Context(), registry.Outcome{Finished: ids}))
 		f.submitEmptyReport(start + bucket)
 	}
-	f.EditState(func(state *metadata.State) {
-		state.FormatVersion, state.Version5From = model.FormatVersion5, lastEarlierBucket+bucket
-	})
 }
 
 // requireFirstWhole also requires that the search reads far fewer headers than flow 0 has.

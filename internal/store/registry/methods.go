@@ -45,7 +45,7 @@ type scan struct {
 	Lower, Upper []byte
 	PageSize     int
 	Detail       Detail
-	// AcceptsEntries is false in a request for flows from a peer of version 3.
+	// AcceptsEntries is always true. A peer of format version 5 answers with rows of version 3 otherwise.
 	AcceptsEntries bool `cbor:",omitempty"`
 	// WithShapes selects Flow.Shape.
 	WithShapes bool `cbor:",omitempty"`

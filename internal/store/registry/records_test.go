@@ -135,7 +135,7 @@ func TestRetentionTrimsFlowsAndAdditions(t *testing.T) {
 		}
 		require.Equal(t, registry.SequenceRanges{{From: 3, To: 6}}, f.GetSummary(0).ExportedRanges)
 		for _, sequence := range []uint64{flowCount + 1, 1} {
-			require.NoError(t, f.Client.AdvanceExportCursor(t.Context(), 0, sequence))
+			require.NoError(t, f.Client.RecordExportProgress(t.Context(), 0, registry.ExportProgress{Cursor: sequence}))
 			require.EqualValues(t, flowCount+1, f.GetSummary(0).ExportCursor)
 		}
 

@@ -93,6 +93,8 @@ func (m *storeModel) requireEqualState() {
 	require.NoError(m.t, m.Client.VisitFlows(m.t.Context(), 0, registrytest.CollectPages(&flows)))
 	require.Len(m.t, flows, len(m.flows))
 	for _, flow := range flows {
+		require.Contains(m.t, []model.Time{0, flow.FirstSeen}, flow.FirstWhole, "a row of version 3 lacks the field")
+		flow.FirstWhole = 0
 		require.Equal(m.t, *m.flows[flow.Fingerprint], flow)
 	}
 }
@@ -112,11 +114,13 @@ func TestRowsOfVersion3AndSegmentsReadAsOneStore(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
 				m := &storeModel{startFixture(t), map[registry.RecordKey]*expectedRecord{}, map[model.Fingerprint]*registry.Flow{}}
-				m.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
+				m.EditState(func(state *metadata.State) {
+					state.FormatVersion, state.Version5From = model.FormatVersion3, 2*origin
+				})
 				for start := origin; start < origin+bucketCount*bucket; start += interval {
 					if start == upgradeAt {
 						require.Zero(t, m.countRows()["x"], "an old replica cannot read segments")
-						m.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
+						m.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
 					}
 					m.storeRandomFlows(random, start)
 					m.mergeSegments(time.Duration(1+random.IntN(20)) * time.Millisecond)
@@ -150,14 +154,8 @@ func (f *fixture) countRows() (counts map[string]int) {
 func TestUpdateOfVersion3IsRejectedAfterOneOfVersion4(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
 		stale := f.getLeader().NewWriter(origin)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion4 })
 		f.sealBuckets(origin + bucket)
-		require.ErrorContains(t, stale.Commit(t.Context(), registry.Outcome{}), "has version 3, expected 4")
-
-		// A new leader can have older metadata than its predecessor.
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
-		f.sealBuckets(origin + 2*bucket)
+		require.ErrorContains(t, stale.CommitVersion3(t.Context(), registry.Outcome{}), "has version 3, expected 4")
 	})
 }

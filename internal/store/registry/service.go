@@ -45,7 +45,6 @@ func New(config Config) *Service {
 		s.shards = append(s.shards, shard)
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
-	s.handleVersion3Methods(t)
 	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
 	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).findTraces)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)

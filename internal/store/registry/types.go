@@ -216,7 +216,7 @@ type ShardState struct {
 	MemberCount int
 	// NextSequence is the sequence of the next Addition.
 	NextSequence uint64
-	// ExportCursor is the highest value passed to Client.AdvanceExportCursor.
+	// ExportCursor is the highest value passed to Client.RecordExportProgress.
 	ExportCursor uint64
 	// ExportedRanges has additions after ExportCursor that the export has passed too.
 	ExportedRanges SequenceRanges `cbor:",omitempty"`

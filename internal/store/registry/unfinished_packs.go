@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/platform/model"
 )
 
 // A Writer that stops before Commit leaves blocks to which nothing refers. A queue has one Writer at a time, so each
@@ -26,8 +25,7 @@ func (p *unfinishedPacks) getKey() key { return append(newKey(unfinishedPackTabl
 
 // registerPacks precedes the writer's proposals. isPartial is true if one of them is not the last.
 func (w *Writer) registerPacks(ctx context.Context, isPartial bool) error {
-	if w.merge != nil || w.registered != nil || w.hasCheckedPredecessor && !isPartial ||
-		!w.shard.view.GetState().AllowsFormat(model.FormatVersion5) {
+	if w.merge != nil || w.registered != nil || w.hasCheckedPredecessor && !isPartial {
 		return nil
 	}
 	w.hasCheckedPredecessor = true

@@ -177,10 +177,6 @@ func (s *Snapshot) IsUnresolvedDirectLink(record RecordKey, target model.TraceID
 // batch before its records, so an interrupted one can have left those of a trace that has since been lost. They become
 // links that were resolved from the start.
 func (w *Writer) CancelAbandonedLinks(ctx context.Context, claims []Member) error {
-	// A replica of version 3 takes every row of a target outside the group for an unresolved link.
-	if w.rows.version == baseVersion {
-		return nil
-	}
 	getPrefix := func(index int) key { return newKey(unresolvedTable).addRecord(claims[index].Record) }
 	cancelled := key{}.addInteger(1).addInteger(1)
 	err := w.shard.Read(func(snapshot *Snapshot) {

@@ -58,7 +58,7 @@ type update struct {
 	Merge    *mergePart      `cbor:",omitempty"`
 	// FinishedPacks is set in the last command of a Writer that has registered its packs.
 	FinishedPacks *unfinishedPacks `cbor:",omitempty"`
-	// In version 3, ExtendedFlows lists the records whose flows have over maxReplicatedRuns runs, and are not in the rows.
+	// In version 3, ExtendedFlows lists the records whose flows have over 16 runs, and are not in the rows.
 	ExtendedFlows []RecordKey `cbor:",omitempty"`
 	Outcome
 }

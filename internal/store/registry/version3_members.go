@@ -15,22 +15,6 @@ type version3Growth struct {
 	IsTruncated   bool
 }
 
-func convertLinksToVersion3(links LinkUpdate) *LinkUpdate {
-	// A replica of the release of version 4 sorts the growths, and one of version 3 does not.
-	sortGrowths(links.Growths)
-	for _, growth := range links.Growths {
-		converted := version3Growth{
-			Record: growth.Record, BudgetedCount: growth.BudgetedCount, IsTruncated: growth.IsTruncated,
-		}
-		for index := range growth.Traces.iterateIndexes {
-			converted.Traces = append(converted.Traces, links.Traces[index])
-		}
-		links.Version3Growths = append(links.Version3Growths, converted)
-	}
-	links.Traces, links.Growths, links.PackNumber = nil, nil, 0
-	return &links
-}
-
 // version3MemberWriter is the memberWriter of a shard that is still at version 3.
 type version3MemberWriter struct {
 	*machine

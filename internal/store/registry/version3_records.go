@@ -1,34 +1,12 @@
 package registry
 
 import (
-	"slices"
-
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
 
 // Version 3 has a row for each header, count, flow and membership, in place of segments. Reads merge these rows with
 // the segments until they expire, so no migration rewrites them.
-
-// maxReplicatedRuns limits the runs of a flow row in a command. The rows of a batch of intermittent flows could
-// otherwise exceed consensus.MaxCommandSize.
-const maxReplicatedRuns = 16
-
-// addVersion3Records is Writer.addRecordSegments with rows.
-func (w *Writer) addVersion3Records(snapshot *Snapshot, body *update) {
-	flows := snapshot.loadVersion3Flows(w.records)
-	for _, record := range w.records {
-		flow := flows[record.Key.Fingerprint]
-		if flow.addRecord(record, snapshot.machine.settings); len(flow.Runs) <= maxReplicatedRuns {
-			w.rows.addRow(newKey(flowTable).addID(flow.Fingerprint), codec.Encode(flow))
-		} else {
-			body.ExtendedFlows = append(body.ExtendedFlows, record.Key)
-		}
-		w.rows.addRow(newKey(headerTable).addRecord(record.Key), appendHeader(nil, &record.Header))
-		w.rows.addRow(getVersion3IndexKey(record.Key, record.Representative.ID), appendVersion3Placement(
-			nil, StoredTrace{TraceKey: record.Representative, Location: record.location}, true, body.Time))
-	}
-}
 
 // readVersion3Flows overwrites each of flows with the row of its fingerprint, if there is one.
 func (s *Snapshot) readVersion3Flows(flows []Flow) {
@@ -89,31 +67,4 @@ func (s *Snapshot) convertVersion3Flow(row []byte) []byte {
 	var flow Flow
 	s.decodeValue(row, &flow)
 	return flow.appendEntry(nil)
-}
-
-// version3FlowPage holds rows of the flow table, for a peer of version 3 or from one.
-type version3FlowPage struct {
-	Values        [][]byte   `cbor:",omitempty"`
-	ExpiredBefore model.Time `cbor:",omitempty"`
-}
-
-func (s *Snapshot) convertFlowPageToVersion3(source flowPage) (converted flowPage) {
-	flows, err := source.decodeFlows()
-	s.recordError(err)
-	for index := range flows {
-		converted.Values = append(converted.Values, codec.Encode(&flows[index]))
-	}
-	return converted
-}
-
-// decodeVersion3Flows returns the flows that have a retained bucket.
-func (p version3FlowPage) decodeVersion3Flows() ([]Flow, error) {
-	flows := make([]Flow, len(p.Values))
-	for index, value := range p.Values {
-		if err := codec.Decode(value, &flows[index]); err != nil {
-			return nil, err
-		}
-		flows[index].TrimRuns(p.ExpiredBefore)
-	}
-	return slices.DeleteFunc(flows, func(flow Flow) bool { return len(flow.Runs) == 0 }), nil
 }

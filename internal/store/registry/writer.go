@@ -31,17 +31,18 @@ type Representative struct {
 
 // rowBuffer collects rows as the beginnings of commands of kind updateCommand.
 type rowBuffer struct {
-	version byte
 	full    [][]byte
 	current []byte
 	// isAtomic keeps all further rows in current.
 	isAtomic bool
 }
 
+func newRowBuffer() rowBuffer { return rowBuffer{current: []byte{formatVersion, byte(updateCommand)}} }
+
 func (b *rowBuffer) addRow(rowKey, value []byte) {
 	if !b.isAtomic && len(b.current)+len(rowKey)+len(value) > maxRowsSize {
 		b.full = append(b.full, b.current)
-		b.current = []byte{b.version, byte(updateCommand)}
+		b.current = []byte{formatVersion, byte(updateCommand)}
 	}
 	b.current = bufferpool.Resize(b.current, len(b.current)+2*integerSize+len(rowKey)+len(value))[:len(b.current)]
 	b.current = append(append(appendVarints(b.current, uint64(len(rowKey)), uint64(len(value))), rowKey...), value...)
@@ -64,31 +65,15 @@ type Writer struct {
 	hasCheckedPredecessor bool
 }
 
-// UsesSegments reports whether new writers use format version 4. Once true, it stays true.
-func (s *Shard) UsesSegments() bool {
-	state, _ := s.machine.watchState()
-	return state.FormatVersion == formatVersion || s.view.GetState().AllowsFormat(model.FormatVersion4)
-}
-
-func (s *Shard) newRowBuffer() rowBuffer {
-	version := byte(baseVersion)
-	if s.UsesSegments() {
-		version = formatVersion
-	}
-	return rowBuffer{version: version, current: []byte{version, byte(updateCommand)}}
-}
-
 // NewWriter returns a Writer for traces that opened at or before newestStart. Its commands fail
 // unless the required tasks exist, so of two writers for the same task, only one takes effect.
 func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
-	w := &Writer{shard: s, required: required, rows: s.newRowBuffer(), packQueue: DirectLinks}
+	w := &Writer{shard: s, required: required, rows: newRowBuffer(), packQueue: DirectLinks}
 	if len(required) > 0 {
 		w.packQueue = required[0].Queue
 	}
 	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
-	if w.rows.version == formatVersion {
-		w.traces.sharedOffsets = map[xxh3.Uint128]int{}
-	}
+	w.traces.sharedOffsets = map[xxh3.Uint128]int{}
 	return w
 }
 
@@ -158,9 +143,7 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 		return err
 	}
 	body := &update{Time: w.shard.view.GetTime(), FinishedPacks: w.registered, Outcome: outcome}
-	if links := outcome.Links; links != nil && w.rows.version == baseVersion {
-		body.Links = convertLinksToVersion3(*links)
-	} else if links != nil {
+	if links := outcome.Links; links != nil {
 		links.PackNumber = w.traces.block.pack.number
 	}
 	if len(w.records) > 0 {
@@ -181,11 +164,7 @@ func (w *Writer) addRecords(snapshot *Snapshot, body *update) {
 		record.StoredAt = body.Time
 		body.addRecord(record)
 	}
-	if w.rows.version == baseVersion {
-		w.addVersion3Records(snapshot, body)
-	} else {
-		w.addRecordSegments(snapshot, body)
-	}
+	w.addRecordSegments(snapshot, body)
 }
 
 // addRecordSegments adds the segments of the records, which are in order of key, to the rows and to body.

@@ -46,8 +46,6 @@ type Derivation struct {
 	LogSize        int64
 	RulesVersion   uint64
 	PartitionCount int
-	// IsVersion3 selects the format of a new index. An existing index may have either.
-	IsVersion3 bool `cbor:"-"`
 }
 
 func (d Derivation) getHeaderSize() int {

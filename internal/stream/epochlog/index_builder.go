@@ -129,12 +129,7 @@ var indexWorkspaces = sync.Pool{New: func() any { return new(indexWorkspace) }}
 // BuildIndex sorts the runs of b by partition, keeping their order within each, and returns the index in memory. b
 // cannot be used afterwards. It calls yield to share the processor.
 func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summary.Layout, yield func()) Index {
-	version, locations, appendRun := byte(oldestIndexVersion), b.locations, (*summary.SectionWriter).AppendVersion3Run
-	// A log with definitions shows that the cluster has format version 4, even if this node's metadata is behind.
-	if !derivation.IsVersion3 || len(b.definitions) > 0 {
-		version, appendRun = indexVersion, (*summary.SectionWriter).AppendRun
-		locations = slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(b.records))), locations, b.definitions)
-	}
+	locations := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(b.records))), b.locations, b.definitions)
 	sections := make([][]byte, firstPartitionSection, firstPartitionSection+derivation.PartitionCount)
 	sections[locationSection], sections[serviceSection] = locations, codec.Encode(b.services)
 	work := indexWorkspaces.Get().(*indexWorkspace)
@@ -151,14 +146,14 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
 			summary.Run(b.records[ahead.ordinal].runs[ahead.start:]).Prefetch()
 			record := &b.records[location.ordinal]
-			appendRun(&work.writer, record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
+			work.writer.AppendRun(record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
 		}
 		work.sectionEnds = append(work.sectionEnds, len(work.writer.Output))
 	}
 	for _, buffer := range b.buffers {
 		bufferpool.Put(buffer)
 	}
-	index := s.newMemoryIndex(derivation, version, work.flushSections(sections))
+	index := s.newMemoryIndex(derivation, indexVersion, work.flushSections(sections))
 	index.isKept = b.IsKept
 	return index
 }

@@ -46,21 +46,12 @@ func (r Receiver) appendRequest(ctx context.Context, request []byte) error {
 		return err
 	}
 	var batch summary.Batch
-	if err := r.scanRequest(request, &batch); err != nil {
+	if err := new(otlp.Scanner).ScanLogged(request, r.Streams.GetRules(), &batch); err != nil {
 		return err
 	}
 	waitForCommit, err := r.Streams.StartAppend(otlp.Payload{Data: request}, &batch)
 	if err == nil {
 		_, err = waitForCommit(ctx)
 	}
-	return err
-}
-
-// scanRequest limits shared contexts only for the holders of earlier releases, because request joins acknowledged ones.
-func (r Receiver) scanRequest(request []byte, batch *summary.Batch) error {
-	if r.Metadata.GetState().AllowsFormat(model.FormatVersion5) {
-		return new(otlp.Scanner).ScanLogged(request, r.Streams.GetRules(), batch)
-	}
-	_, err := new(otlp.Scanner).Scan(request, r.Streams.GetRules(), batch)
 	return err
 }

@@ -1,0 +1,55 @@
+package metadata
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+func TestMigrationMarksOnlyTheWindowsThatAreOpenAtTheFrontier(t *testing.T) {
+	t.Parallel()
+	for _, version := range []model.FormatVersion{model.FormatVersion3, model.FormatVersion4} {
+		state := newTestState(t, 3)
+		state.FormatVersion = version
+		window, end := state.Settings.Window, state.GetFinalRefusalsEnd()
+		migrated := state.buildMigratedState(&clusterRecord{})
+		require.Equal(t, model.LatestFormatVersion, migrated.FormatVersion)
+		require.Equal(t, version == model.FormatVersion3, migrated.HasSkippedVersion4())
+		require.True(t, migrated.MayAllBePartial(model.TimeRange{From: end.Add(-window), To: state.Time.Add(window)}))
+		require.False(t, migrated.MayBePartial(end.Add(-window)-1))
+	}
+}
+
+func TestMigrationKeepsTheDowntimeThatOnlyTheClusterRecordHas(t *testing.T) {
+	t.Parallel()
+	state := newTestState(t, 3)
+	state.FormatVersion = model.FormatVersion4
+	state.advanceTime(state.Time.Add(day), 0)
+	loaded, err := applyDeltas(&State{}, encodeStoredSnapshot(state))
+	require.NoError(t, err)
+	require.Zero(t, loaded.Expiry)
+	require.Len(t, loaded.buildMigratedState(&clusterRecord{Version4Expiry: &state.Expiry}).Expiry.Gaps, 1)
+}
+
+func TestMigrationOmitsADownMemberAndAgesNoBucketByItsDowntime(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		missing := c.nodes[3]
+		c.crashNodes(missing)
+		c.nodes = c.nodes[:3]
+		time.Sleep(time.Minute)
+		c.stopAtFormatVersion(model.FormatVersion4)
+		time.Sleep(day)
+		c.startNodes(c.nodes...)
+		state := c.nodes[0].GetState()
+		require.Equal(c, model.LatestFormatVersion, state.FormatVersion)
+		require.Len(c, state.Expiry.Gaps, 1)
+		c.nodes = append(c.nodes, missing)
+		c.startNodes(missing)
+		require.Equal(c, state.Version5From, c.nodes[3].GetState().Version5From)
+	})
+}
