@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/query/api"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -102,25 +103,34 @@ func TestDelayedRequestDoesNotOverwriteALaterCommand(t *testing.T) {
 	}
 }
 
-func TestDelayedRequestWithoutABaseVersionDoesNotOverwriteALaterCommand(t *testing.T) {
+func TestDelayedRequestWithoutABaseVersionDoesNotShortenTheRetention(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		proxy, interrupted := &delayingTransport{}, c.NewClient(1)
-		interrupted.HTTPClient = &http.Client{Transport: proxy}
-		_, err := interrupted.ChangeConfig(t.Context(), api.ConfigChange{MaxBucketLinkedTraces: new(1)})
-		require.Error(t, err)
-		proxy.delayed.Header.Del(api.BaseVersionHeader)
-		_, err = c.Client.ChangeConfig(t.Context(), api.ConfigChange{MaxBucketLinkedTraces: new(2)})
-		require.NoError(t, err)
-
-		response, err := c.Client.HTTPClient.Do(proxy.delayed)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		config, err := c.Client.GetConfig(t.Context())
-		require.NoError(t, err)
-		var failure error
-		if config.MaxBucketLinkedTraces != 2 {
-			failure = fmt.Errorf("MaxBucketLinkedTraces is %d, but the later command set 2", config.MaxBucketLinkedTraces)
+		const day = api.Duration(24 * time.Hour)
+		// sendChange returns the status, the version in the response, and the retention afterwards.
+		sendChange := func(retention, baseVersion string) (int, string, api.Duration) {
+			body := strings.NewReader(fmt.Sprintf(`{"retention":%q}`, retention))
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPatch, "http://b:4380/api/v1/config", body)
+			require.NoError(t, err)
+			if baseVersion != "" {
+				request.Header.Set(api.BaseVersionHeader, baseVersion)
+			}
+			response, err := c.Client.HTTPClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			config, err := c.Client.GetConfig(t.Context())
+			require.NoError(t, err)
+			return response.StatusCode, response.Header.Get(api.BaseVersionHeader), config.Retention
 		}
-		knownissues.ExpectFailure(t, failure)
+		status, _, retention := sendChange("30d", "")
+		require.Equal(t, []any{http.StatusOK, 30 * day}, []any{status, retention})
+		// This request lengthened the retention when its client sent it.
+		status, version, retention := sendChange("14d", "")
+		require.Equal(t, []any{http.StatusPreconditionRequired, 30 * day}, []any{status, retention})
+
+		sendChange("40d", "")
+		status, version, retention = sendChange("14d", version)
+		require.Equal(t, []any{http.StatusConflict, 40 * day}, []any{status, retention})
+		status, _, retention = sendChange("14d", version)
+		require.Equal(t, []any{http.StatusOK, 14 * day}, []any{status, retention})
 	})
 }

@@ -39,9 +39,15 @@ type configSetCommand struct {
 	TagKeys               *string       `placeholder:"A,B" help:"Attributes that are part of flow identity; '' for none."`
 	MaxSiblingCount       *siblingCount `placeholder:"N" help:"Equal sibling subtrees that count; 0 for all."`
 	DurationThresholds    *durationList `placeholder:"1s,10s" help:"Durations that divide flows into bands; '' for none."`
+	Yes                   bool          `help:"Shorten the retention without asking."`
 }
 
 func (c *configSetCommand) Run(ctx context.Context) error {
+	if c.Retention != nil && *c.Retention > 0 {
+		if err := confirmRetention(ctx, c.newClient(), *c.Retention, c.Yes); err != nil {
+			return err
+		}
+	}
 	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{
 		Retention: c.Retention, MaxGroupTraces: c.MaxGroupTraces, MaxBucketLinkedTraces: c.MaxBucketLinkedTraces,
 		TagKeys: parseList(c.TagKeys), MaxSiblingCount: (*int)(c.MaxSiblingCount),

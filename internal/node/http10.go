@@ -4,9 +4,6 @@ import (
 	"context"
 	"net"
 	"net/http"
-
-	"flowdedup/internal/cluster/metadata"
-	"flowdedup/internal/platform/host"
 )
 
 // The body of an HTTP/1.0 response ends with its connection, so only a reset tells the client that it is incomplete.
@@ -33,7 +30,6 @@ type socketKey struct{}
 
 // addSocket is an http.Server.ConnContext, which the server calls before its next Accept.
 func (l *socketListener) addSocket(ctx context.Context, _ net.Conn) context.Context {
-	ctx = metadata.WithClientConnection(ctx, host.GetMonitoredConn(l.lastSocket))
 	return context.WithValue(ctx, socketKey{}, l.lastSocket)
 }
 

@@ -108,6 +108,41 @@ func (h *Handler) changeConfig(request *http.Request, output *responseStream) er
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
 	defer cancel()
+	if limits.Retention != 0 && request.Header.Get(api.BaseVersionHeader) == "" {
+		err = h.applySettingsWithoutDeletion(ctx, limits, identity, output)
+	} else {
+		err = h.applySettings(ctx, limits, identity)
+	}
+	if err != nil {
+		return err
+	}
+	return output.appendJSON(describeConfig(h.config.Metadata.GetState(), h.config.Metadata.GetTime()))
+}
+
+// applySettingsWithoutDeletion serves a request that has no base version, and so may be older than the last change. The
+// version that it has checked becomes the base, so that no longer retention can come in between.
+func (h *Handler) applySettingsWithoutDeletion(
+	ctx context.Context, limits model.Limits, identity metadata.IdentityChange, output *responseStream,
+) error {
+	for {
+		state, err := h.config.Metadata.FetchState(ctx)
+		if err != nil {
+			return fmt.Errorf("change the settings: %w", err)
+		}
+		if current := state.GetEffectiveRetention(); limits.Retention < current {
+			output.setHeader(api.BaseVersionHeader, strconv.FormatUint(state.Version, 10))
+			return newError(http.StatusPreconditionRequired,
+				"a retention of %v instead of %v deletes data: to confirm it, repeat the request with the header %s: %d",
+				api.Duration(limits.Retention), api.Duration(current), api.BaseVersionHeader, state.Version)
+		}
+		err = h.applySettings(metadata.WithBaseVersion(ctx, state.Version), limits, identity)
+		if _, isStale := errors.AsType[*metadata.StaleBaseError](err); !isStale {
+			return err
+		}
+	}
+}
+
+func (h *Handler) applySettings(ctx context.Context, limits model.Limits, identity metadata.IdentityChange) error {
 	limitsContext := ctx
 	if limits != (model.Limits{}) && identity != (metadata.IdentityChange{}) {
 		state, err := h.config.Metadata.FetchState(ctx)
@@ -129,7 +164,7 @@ func (h *Handler) changeConfig(request *http.Request, output *responseStream) er
 			return fmt.Errorf("change flow identity: %w", err)
 		}
 	}
-	return output.appendJSON(describeConfig(h.config.Metadata.GetState(), h.config.Metadata.GetTime()))
+	return nil
 }
 
 // convertChange validates change and splits it into the two metadata operations.

@@ -110,7 +110,7 @@ func (s *Service) sendCommand(ctx context.Context, request operation) (*operatio
 		default:
 			baseVersion, now = response.Version, max(now, s.GetTime())
 		}
-		if err := checkClientConnection(ctx); err != nil {
+		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 	}

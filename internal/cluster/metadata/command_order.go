@@ -2,12 +2,10 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -24,22 +22,14 @@ func (e *StaleBaseError) Error() string {
 
 const identitySubject = "identity"
 
-var errClientClosed = errors.New("the client has closed its connection")
-
 type (
-	baseVersionKey      struct{}
-	clientConnectionKey struct{}
-	laterSubjectsKey    struct{}
+	baseVersionKey   struct{}
+	laterSubjectsKey struct{}
 )
 
 // WithBaseVersion makes the commands of ctx fail with a *StaleBaseError instead of renewing their base version.
 func WithBaseVersion(ctx context.Context, version uint64) context.Context {
 	return context.WithValue(ctx, baseVersionKey{}, version)
-}
-
-// WithClientConnection makes the commands of ctx renew their base version only while connection, unless nil, is open.
-func WithClientConnection(ctx context.Context, connection host.MonitoredConn) context.Context {
-	return context.WithValue(ctx, clientConnectionKey{}, connection)
 }
 
 // WithLaterIdentityChange makes the base version of the commands of ctx stale also if it is for ChangeIdentity.
@@ -62,20 +52,12 @@ func getClientBaseVersion(ctx context.Context) (version uint64, isSet bool) {
 	return version, isSet
 }
 
-// checkClientConnection detects a closed connection before net/http cancels ctx.
-func checkClientConnection(ctx context.Context) error {
-	if connection, isSet := ctx.Value(clientConnectionKey{}).(host.MonitoredConn); isSet && connection.IsClosedByPeer() {
-		return errClientClosed
-	}
-	return ctx.Err()
-}
-
 // checkClientWaiting precedes a change that needs no leader. A client that sets base versions must have answered once.
 func (s *Service) checkClientWaiting(ctx context.Context) error {
 	if version, isSet := getClientBaseVersion(ctx); isSet && version == 0 {
 		return &StaleBaseError{Version: max(s.GetState().Version, 1)}
 	}
-	return checkClientConnection(ctx)
+	return ctx.Err()
 }
 
 // listSubjects names what o changes. It is empty unless o is an operator's command.

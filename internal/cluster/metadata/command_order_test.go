@@ -7,24 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
-type closedConnection struct{ host.MonitoredConn }
-
-func (closedConnection) IsClosedByPeer() bool { return true }
-
-func TestCommandOfAClosedConnectionDoesNotApply(t *testing.T) {
+func TestCommandOfAClientThatHasNotConfirmedAVersionDoesNotApply(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		caller, ctx := c.nodes[0], WithClientConnection(c.newContext(), closedConnection{})
-		require.ErrorIs(c, caller.SetLimits(ctx, model.Limits{Retention: time.Second}), errClientClosed)
+		caller, ctx := c.nodes[0], WithBaseVersion(c.newContext(), 0)
+		require.ErrorAs(c, caller.SetLimits(ctx, model.Limits{Retention: time.Second}), new(*StaleBaseError))
 		c.crashNodes(c.nodes[3])
-		require.ErrorIs(c, caller.DeclareLost(ctx, []model.NodeID{"node3"}), errClientClosed)
-		err := caller.DeclareLost(WithBaseVersion(c.newContext(), 0), []model.NodeID{"node3"})
-		require.ErrorAs(c, err, new(*StaleBaseError))
+		require.ErrorAs(c, caller.DeclareLost(ctx, []model.NodeID{"node3"}), new(*StaleBaseError))
 		time.Sleep(10 * time.Second)
 		require.Equal(c, getDefaultLimits(), caller.GetState().Limits)
 		require.Len(c, caller.GetState().Members, 4)

@@ -291,7 +291,9 @@ components:
     base_version:
       name: Flowdedup-Base-Version
       in: header
-      description: Keeps a delayed change from overwriting a later one. Send 0, then the value of each 409 response.
+      description: >-
+        Keeps a delayed change from overwriting a later one. Send 0, then the value of each 409 response.
+        A request that shortens the retention without it gets 428 and the current version.
       schema: {type: integer, format: int64, minimum: 0}
   responses:
     Error:
