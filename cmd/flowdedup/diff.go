@@ -4,20 +4,24 @@ import (
 	"context"
 	"net/url"
 
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/display"
 )
 
 type diffCommand struct {
 	apiFlags
-	Fingerprint model.Fingerprint `arg:"" help:"The flow's fingerprint, as 32 hex digits."`
-	Against     model.Fingerprint `arg:"" optional:"" help:"The flow to compare with. Default: the nearest known flow."`
+	Fingerprint string `arg:"" help:"The flow's fingerprint, or its first 8 or more hex digits."`
+	Against     string `arg:"" optional:"" help:"The flow to compare with. Default: the nearest known flow."`
 }
 
 func (c *diffCommand) Run(ctx context.Context) error {
 	parameters := url.Values{}
 	setParameter(parameters, "against", c.Against)
-	difference, err := c.newClient().GetDifference(ctx, c.Fingerprint, parameters)
+	client := c.newClient()
+	fingerprint, err := client.ResolveFingerprint(ctx, c.Fingerprint)
+	if err != nil {
+		return err
+	}
+	difference, err := client.GetDifference(ctx, fingerprint, parameters)
 	if err != nil {
 		return err
 	}

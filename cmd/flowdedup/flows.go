@@ -19,7 +19,7 @@ type flowsCommand struct {
 	Service    string   `help:"Only flows with a span of this service."`
 	Operation  string   `help:"Only flows with a span of this name."`
 	Tag        []string `sep:"none" placeholder:"KEY[=VALUE]" help:"Only flows with a span that has this identity tag."`
-	Search     string   `help:"Only flows whose services, span names or tag values contain this text."`
+	Search     string   `help:"Only flows whose services, span names, tag values or fingerprint have each word."`
 	MinCount   uint64   `help:"Only flows with at least this many traces."`
 	MaxCount   *uint64  `help:"Only flows with at most this many traces."`
 	Errors     bool     `help:"Only flows with failed traces."`

@@ -2,7 +2,9 @@ package query
 
 import (
 	"context"
+	"slices"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
@@ -49,10 +51,28 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 			FlowCount: setup.FlowCount, Names: setup.Names, SuggestedRule: setup.GetRule(),
 		}
 	}
+	report.SuggestedTagKeys = suggestTagKeys(report, r.state.Identity.GetRules(maxTime).TagKeys)
 	report.Services = ensureNotNil(takePrefix(report.Services, limit))
 	report.Names = ensureNotNil(takePrefix(report.Names, limit))
 	report.TagKeys = ensureNotNil(takePrefix(report.TagKeys, limit))
 	return report, nil
+}
+
+// suggestTagKeys returns api.CardinalityReport.SuggestedTagKeys. It never removes the status, without which a failure
+// would be dropped as a repeat.
+func suggestTagKeys(report *api.CardinalityReport, keys []string) []string {
+	otherExcess := report.Repetition.Limits[0].ExcessFlowCount
+	if len(report.Names) > 0 {
+		otherExcess = max(otherExcess, report.Names[0].ExcessFlowCount)
+	}
+	if len(report.TagKeys) == 0 || report.TagKeys[0].ExcessFlowCount <= otherExcess {
+		return nil
+	}
+	index := slices.Index(keys, report.TagKeys[0].Key)
+	if index < 0 || keys[index] == otlp.StatusCodeKey {
+		return nil
+	}
+	return slices.Delete(slices.Clone(keys), index, index+1)
 }
 
 func convertRepetition(repetition shape.Repetition, limit int) api.Repetition {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +60,19 @@ func (r *reader) findCauses(
 		}
 		causes = append(causes, cause)
 	}
+	slices.SortStableFunc(causes, compareCauses)
 	return causes, nil
+}
+
+// compareCauses puts failures first, and then the causes with more traces.
+func compareCauses(left, right api.Cause) int {
+	getRank := func(cause api.Cause) int {
+		if cause.Kind == string(shape.ErrorNovelty) {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(getRank(left)-getRank(right), cmp.Compare(right.TraceCount, left.TraceCount))
 }
 
 // compareRepresentatives completes analysis with what the stored shapes lack. keys is parallel to its flows.

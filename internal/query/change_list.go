@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
@@ -92,6 +93,9 @@ func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api
 	}
 	candidates := skipPrefix(l.top.listItems(), l.offset-l.offset%rankedBlockSize)
 	flows, err := l.describeKeys(ctx, listNewestKeys(candidates))
+	if err != nil {
+		return nil, 0, err
+	}
 	changed := make([]api.ChangedFlow, len(flows))
 	for index, flow := range flows {
 		changed[index] = api.ChangedFlow{Flow: flow, BucketCount: candidates[index].bucketCount}
@@ -104,7 +108,20 @@ func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api
 			return cmp.Or(right.BucketCount-left.BucketCount, cmp.Compare(right.OccurrenceCount, left.OccurrenceCount))
 		})
 	}
-	return takePrefix(skipPrefix(changed, l.offset%rankedBlockSize), l.limit), l.top.count, err
+	page := takePrefix(skipPrefix(changed, l.offset%rankedBlockSize), l.limit)
+	return page, l.top.count, l.setFirstArrivals(ctx, page)
+}
+
+func (r *reader) setFirstArrivals(ctx context.Context, flows []api.ChangedFlow) error {
+	keys := make([]registry.RecordKey, len(flows))
+	for index, flow := range flows {
+		keys[index] = registry.RecordKey{Bucket: model.Time(flow.FirstSeen.UnixMilli()), Fingerprint: flow.Fingerprint}
+	}
+	arrivals, err := r.listArrivals(ctx, keys)
+	for index, arrival := range arrivals {
+		flows[index].FirstArrival = arrival
+	}
+	return err
 }
 
 func skipPrefix[Element any](elements []Element, count int) []Element {

@@ -31,14 +31,21 @@ func (r *reader) getExplanation(ctx context.Context) (any, error) {
 	if r.parameters.readValue("trace_id", &id); r.parameters.err != nil {
 		return nil, r.parameters.err
 	}
-	windows, known, err := r.collectEvidence(ctx, id)
+	state, err := r.fetchTraceState(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err != nil {
+		return nil, err
+	}
+	windows, err := r.collectEvidence(ctx, id, state, summary)
 	if err != nil {
 		return nil, err
 	}
 	explanation := api.Explanation{
 		TraceID: id, Status: api.TraceUnknown, Windows: []api.TraceWindow{},
-		Summary: fmt.Sprintf("The trace is not stored, and opened no window since %s. "+
-			"Either it never arrived, or it was dropped as a repeat before then.", known.From),
+		Summary: r.describeUnknownTrace(state.Known.From, summary),
 	}
 	for _, start := range slices.Sorted(maps.Keys(windows)) {
 		window, err := r.explainWindow(ctx, model.TraceKey{ID: id, Start: start}, windows[start])
@@ -53,10 +60,21 @@ func (r *reader) getExplanation(ctx context.Context) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		window.IsBucketSealed = summary.isSealed(r.state.Settings.GetBucket(start))
 		explanation.Status, explanation.Summary = window.Status, window.Summary
 		explanation.Windows = append(explanation.Windows, window)
 	}
 	return explanation, nil
+}
+
+// describeUnknownTrace lists what can have become of a trace that has opened no window since knownFrom.
+func (r *reader) describeUnknownTrace(knownFrom model.Time, summary *storeSummary) string {
+	facts := fmt.Sprintf("The trace is not stored, and opened no window since %s.", knownFrom)
+	if summary.expiredBefore <= r.state.Settings.Origin {
+		return facts + " Either it never arrived, or it was dropped as a repeat before then."
+	}
+	return fmt.Sprintf("%s It never arrived, was dropped as a repeat before then, or has expired with its bucket. "+
+		"The oldest retained bucket starts at %s.", facts, r.getRetainedRange(summary).From)
 }
 
 // fetchTraceState waits until the partition of id has every span that was acknowledged before the call. A node that
@@ -78,18 +96,10 @@ func (r *reader) fetchTraceState(ctx context.Context, id model.TraceID) (assembl
 	}
 }
 
-// collectEvidence returns the windows of id by start, and the window starts that assembly has covered.
+// collectEvidence returns the windows of id by start. summary was read after state.
 func (r *reader) collectEvidence(
-	ctx context.Context, id model.TraceID,
-) (windows map[model.Time]windowEvidence, known model.TimeRange, err error) {
-	state, err := r.fetchTraceState(ctx, id)
-	if err != nil {
-		return nil, known, err
-	}
-	summary, err := r.readSummary(ctx, model.TimeRange{})
-	if err != nil {
-		return nil, known, err
-	}
+	ctx context.Context, id model.TraceID, state assembly.TraceState, summary *storeSummary,
+) (windows map[model.Time]windowEvidence, err error) {
 	windows = map[model.Time]windowEvidence{}
 	for _, window := range state.Windows {
 		windows[window.Start] = windowEvidence{assembled: window, isWaiting: window.Start >= summary.finishedTo}
@@ -112,7 +122,7 @@ func (r *reader) collectEvidence(
 		}
 		windows[membership.Member.Trace.Start] = evidence
 	}
-	return windows, state.Known, err
+	return windows, err
 }
 
 func (r *reader) explainWindow(
@@ -145,7 +155,7 @@ func (r *reader) explainWindow(
 	switch window.Records = records; {
 	case len(records) == 0 && evidence.assembled.IsOpen:
 		window.Status = api.TraceOpen
-		window.Summary = fmt.Sprintf("The trace is still open. Its window closes at %s.", trace.Start.Add(settings.Window))
+		window.Summary = fmt.Sprintf("The trace is open until %s.", trace.Start.Add(settings.Window))
 	case len(records) == 0 && evidence.isWaiting:
 		window.Status = api.TracePending
 		window.Summary = "The trace is closed. Its flow or its links are not decided yet."

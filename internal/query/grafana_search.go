@@ -15,6 +15,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/jaeger"
 	"flowdedup/internal/query/shape"
@@ -26,13 +27,14 @@ const (
 	defaultSearchLimit         = 100
 	// maxSearchedRecords limits the records that one search examines.
 	maxSearchedRecords = 50_000
-	// maxUnlikelyRecords limits the further ones, in which only an event, a resource or an ignored span can match.
-	maxUnlikelyRecords = 2_000_000
+	// maxUnlikelyTraces limits the further ones, in which only what a shape omits can match. It also limits the linked
+	// traces.
+	maxUnlikelyTraces = 2_000_000
 	// maxSearchBatchSize limits the representatives that the shards read for one search at a time.
 	maxSearchBatchSize = 16 << 10
 )
 
-// traceSearch is a Jaeger search over the representatives, newest bucket first.
+// traceSearch is a Jaeger search over the representatives, newest bucket first, and then over the linked traces.
 type traceSearch struct {
 	*reader
 	output *responseStream
@@ -44,8 +46,10 @@ type traceSearch struct {
 	matchesIgnored bool
 	// isUnlikely has the candidate flows whose shapes do not match labels.
 	isUnlikely map[model.Fingerprint]bool
+	// isWritten has the traces of the response.
+	isWritten map[model.TraceKey]bool
 
-	limit, matchCount, searchedCount, unlikelyCount int
+	limit, searchedCount, unlikelyCount int
 }
 
 func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
@@ -76,7 +80,7 @@ func (r *reader) newTraceSearch(output *responseStream) *traceSearch {
 		}
 	}
 	maps.Copy(tags, s.spans.Tags)
-	s.spans.Tags, s.isUnlikely = tags, map[model.Fingerprint]bool{}
+	s.spans.Tags, s.isUnlikely, s.isWritten = tags, map[model.Fingerprint]bool{}, map[model.TraceKey]bool{}
 	s.matchesIgnored = slices.ContainsFunc(r.state.Identity, func(rules *model.IdentityRules) bool {
 		return slices.ContainsFunc(rules.NameRules, s.canIgnoreMatch)
 	})
@@ -111,39 +115,47 @@ func (r *reader) streamJaegerSearch(ctx context.Context, output *responseStream)
 	if r.parameters.err != nil {
 		return r.parameters.err
 	}
-	buckets, err := r.omitExpiredBuckets(ctx, alignToBuckets(search.windowStarts, r.state.Settings))
-	if err != nil {
-		return err
-	}
-	hasBuckets := buckets.From < buckets.To
-	var flows []registry.Flow
-	err = scanShapes(ctx, r, buckets, search.listCandidates, func(flow searchCandidate) error {
-		if flow.isUnlikely {
-			search.isUnlikely[flow.Fingerprint] = true
-		}
-		const runSize = 16
-		flows = append(flows, registry.Flow{Fingerprint: flow.Fingerprint, Runs: slices.Clone(flow.Runs)})
-		return r.retainMemory(ctx, 2*entryMemory+runSize*len(flow.Runs))
-	})
-	slices.SortFunc(flows, func(left, right registry.Flow) int { return left.Fingerprint.Compare(right.Fingerprint) })
 	output.appendText(`{"data":[`)
-	for err == nil && buckets.From < buckets.To {
-		// Batches span more buckets as the search goes on, which saves round trips if matches are rare.
-		var keys []registry.RecordKey
-		for len(keys) < search.getBatchSize() && buckets.From < buckets.To && ctx.Err() == nil {
-			r.handler.config.Gate.YieldToRequests()
-			keys, buckets.To = r.appendNewestBucket(keys, flows, buckets)
-		}
-		err = cmp.Or(search.searchRecords(ctx, keys), ctx.Err())
-	}
-	if err == nil && hasBuckets {
-		err = r.confirmRetained(ctx, buckets.From)
+	err := search.searchRepresentatives(ctx)
+	if err == nil {
+		err = search.searchLinkedTraces(ctx)
 	}
 	if err != nil && !errors.Is(err, errScanDone) {
 		return err
 	}
-	output.appendText(`],"total":` + strconv.Itoa(search.matchCount) + "}")
+	output.appendText(`],"total":` + strconv.Itoa(len(search.isWritten)) + "}")
 	return nil
+}
+
+// searchRepresentatives writes the matching representatives, and returns errScanDone at the limit.
+func (s *traceSearch) searchRepresentatives(ctx context.Context) error {
+	buckets, err := s.omitExpiredBuckets(ctx, alignToBuckets(s.windowStarts, s.state.Settings))
+	if err != nil || buckets.From >= buckets.To {
+		return err
+	}
+	var flows []registry.Flow
+	err = scanShapes(ctx, s.reader, buckets, s.listCandidates, func(flow searchCandidate) error {
+		if flow.isUnlikely {
+			s.isUnlikely[flow.Fingerprint] = true
+		}
+		const runSize = 16
+		flows = append(flows, registry.Flow{Fingerprint: flow.Fingerprint, Runs: slices.Clone(flow.Runs)})
+		return s.retainMemory(ctx, 2*entryMemory+runSize*len(flow.Runs))
+	})
+	slices.SortFunc(flows, func(left, right registry.Flow) int { return left.Fingerprint.Compare(right.Fingerprint) })
+	for err == nil && buckets.From < buckets.To {
+		// Batches span more buckets as the search goes on, which saves round trips if matches are rare.
+		var keys []registry.RecordKey
+		for len(keys) < s.getBatchSize() && buckets.From < buckets.To && ctx.Err() == nil {
+			s.handler.config.Gate.YieldToRequests()
+			keys, buckets.To = s.appendNewestBucket(keys, flows, buckets)
+		}
+		err = cmp.Or(s.searchRecords(ctx, keys), ctx.Err())
+	}
+	if err != nil {
+		return err
+	}
+	return s.confirmRetained(ctx, buckets.From)
 }
 
 type searchCandidate struct {
@@ -154,13 +166,11 @@ type searchCandidate struct {
 // listCandidates returns the flows whose representatives can match. It is safe for concurrent use.
 func (s *traceSearch) listCandidates(_ context.Context, flows decodedFlows) (candidates []searchCandidate, _ error) {
 	labels, required := s.labels, s.labels
-	// Any other tag can be on an event, or on a resource whose span overrides it. A shape has neither.
-	required.Tags = slices.DeleteFunc(slices.Clone(labels.Tags), func(tag string) bool {
-		return !strings.HasPrefix(tag, otlp.StatusCodeKey+"=")
-	})
-	fingerprint, hasFingerprint := s.spans.Tags[api.FingerprintKey]
+	// A tag can be on an event, on a resource whose span overrides it, or in an attribute named like the status. A shape
+	// has none of those.
+	required.Tags = nil
 	for flow, decoded := range flows {
-		if hasFingerprint && fingerprint != flow.Fingerprint.String() {
+		if !s.matchesFingerprint(flow.Fingerprint) {
 			continue
 		}
 		isLikely := decoded.IsTruncated() || labels.MatchesShape(decoded)
@@ -169,6 +179,12 @@ func (s *traceSearch) listCandidates(_ context.Context, flows decodedFlows) (can
 		}
 	}
 	return candidates, nil
+}
+
+// matchesFingerprint is false if the tags of the search name another flow.
+func (s *traceSearch) matchesFingerprint(fingerprint model.Fingerprint) bool {
+	expected, isCondition := s.spans.Tags[api.FingerprintKey]
+	return !isCondition || expected == fingerprint.String()
 }
 
 // appendNewestBucket appends the keys of flows in the newest of buckets that has any. It also returns
@@ -206,22 +222,31 @@ func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordK
 				s.unlikelyCount++
 			}
 		}
-		if size == 0 || s.unlikelyCount > maxUnlikelyRecords {
-			return newError(http.StatusBadRequest,
-				"the search exceeds the limit of %d examined traces; name an operation or shorten the range",
-				s.searchedCount)
+		if size == 0 || s.unlikelyCount > maxUnlikelyTraces {
+			return newSearchLimitError(s.searchedCount, "name an operation or shorten the range")
 		}
 		matches, err := s.listMatches(ctx, keys[:size])
 		if err != nil {
 			return err
 		}
 		keys, s.searchedCount = keys[size:], s.searchedCount+size
-		writeMatch := func(record *registry.Record) error { return s.writeMatch(ctx, record) }
-		if err := s.visitKeys(ctx, takePrefix(matches, s.limit-s.matchCount), registry.WithTraces, writeMatch); err != nil {
+		matches = takePrefix(matches, s.limit-len(s.isWritten))
+		err = s.visitKeys(ctx, matches, registry.WithTraces, func(record *registry.Record) error {
+			trace, err := s.readRepresentative(ctx, record)
+			if err != nil {
+				return err
+			}
+			return s.writeMatch(ctx, registry.Member{Record: record.Key, Trace: record.Representative}, trace)
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func newSearchLimitError(traceCount int, remedy string) error {
+	return newError(http.StatusBadRequest, "the search exceeds the limit of %d examined traces; %s", traceCount, remedy)
 }
 
 // listMatches returns those of keys whose representatives match. It keeps no spans, which bounds its memory.
@@ -236,9 +261,8 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 	isMatch := make([]bool, len(keys))
 	matchTrace := func(index int, start model.Time, trace otlp.StoredTrace) (err error) {
 		if s.windowStarts.Contains(start) {
-			isMatch[index], err = hasMatchingPart(trace, func(part []byte) (bool, error) {
-				return s.matchPart(part, keys[index])
-			})
+			member := registry.Member{Record: keys[index], Trace: model.TraceKey{Start: start}}
+			isMatch[index], err = s.matchTrace(ctx, member, trace)
 		}
 		return err
 	}
@@ -252,16 +276,43 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 	return matches, err
 }
 
-// matchPart reports whether one span of part satisfies the whole search. It is safe for concurrent use.
-func (s *traceSearch) matchPart(part []byte, record registry.RecordKey) (_ bool, err error) {
+// matchTrace reports whether one span of trace, the spans of member, satisfies the whole search. It is safe for
+// concurrent use.
+func (s *traceSearch) matchTrace(ctx context.Context, member registry.Member, trace otlp.StoredTrace) (bool, error) {
+	matcher := &jaeger.Matcher{Query: s.spans, ProcessTags: listRecordTags(member.Record), Service: s.labels.Service}
+	if s.spans.NeedsRewriter() {
+		account, reservedSize := readbudget.GetAccount(ctx), int64(0)
+		defer func() { account.Release(reservedSize) }()
+		var err error
+		matcher.Rewriter, err = jaeger.NewIDRewriter(trace, maxPartSize, func(size int) error {
+			err := account.Reserve(ctx, int64(size))
+			if err == nil {
+				reservedSize += int64(size)
+			}
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	rules := s.state.Identity.GetRules(member.Trace.Start)
+	return hasMatchingPart(trace, func(part []byte) (bool, error) { return s.matchPart(part, matcher, rules) })
+}
+
+// matchPart is matchTrace for the next part of the trace of matcher.
+func (s *traceSearch) matchPart(part []byte, matcher *jaeger.Matcher, rules *model.IdentityRules) (_ bool, err error) {
 	s.handler.config.Gate.YieldToRequests()
-	if hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration); !hasDuration {
-		return false, err
+	if matcher.Rewriter == nil { // A rewriter must see every span.
+		hasDuration, err := otlp.HasSpanDuration(part, s.spans.MatchesDuration)
+		if !hasDuration {
+			return false, err
+		}
 	}
 	var descriptions []otlp.SpanDescription
-	for index, hasService := range s.spans.IterateMatches(part, listRecordTags(record), s.labels.Service) {
+	for index, hasService := range matcher.IterateMatches(part) {
 		if descriptions == nil {
-			if descriptions, err = otlp.DescribeTrace(part, s.state.Identity.GetRules(record.Bucket)); err != nil {
+			descriptions, err = otlp.DescribeTrace(part, rules)
+			if err != nil {
 				return false, err
 			}
 		}
@@ -274,20 +325,19 @@ func (s *traceSearch) matchPart(part []byte, record registry.RecordKey) (_ bool,
 	return false, nil
 }
 
-// writeMatch writes the representative of record, and returns errScanDone at the limit.
-func (s *traceSearch) writeMatch(ctx context.Context, record *registry.Record) error {
-	trace, err := s.readRepresentative(ctx, record)
-	if err != nil {
+// writeMatch writes trace, the spans of member, and returns errScanDone at the limit.
+func (s *traceSearch) writeMatch(ctx context.Context, member registry.Member, trace otlp.StoredTrace) error {
+	if err := s.retainMemory(ctx, entryMemory); err != nil {
 		return err
 	}
 	if err := s.output.beginElement(); err != nil {
 		return err
 	}
-	member := registry.Member{Record: record.Key, Trace: record.Representative}
 	if err := s.writeJaegerTrace(ctx, s.output, member, trace); err != nil {
 		return err
 	}
-	if s.matchCount++; s.matchCount == s.limit {
+	s.isWritten[member.Trace] = true
+	if len(s.isWritten) == s.limit {
 		return errScanDone
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -43,9 +44,9 @@ func (r *reader) listKeysNewestFirst(flow *registry.Flow, buckets model.TimeRang
 // readFlow returns the flow that the parameter name identifies. It fails if any parameter read so far
 // is invalid.
 func (r *reader) readFlow(ctx context.Context, name string) (*registry.Flow, error) {
-	var fingerprint model.Fingerprint
-	if r.parameters.readValue(name, &fingerprint); r.parameters.err != nil {
-		return nil, r.parameters.err
+	fingerprint, err := r.readFingerprint(ctx, name)
+	if err != nil {
+		return nil, err
 	}
 	flow, err := r.Registry.GetFlow(ctx, fingerprint)
 	if err != nil {
@@ -66,20 +67,34 @@ func (r *reader) getFlowHistory(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	summary, err := r.readSummary(ctx, model.TimeRange{})
+	if err != nil {
+		return nil, err
+	}
 	var keys []registry.RecordKey
+	unsealed := []time.Time{}
 	for key := range r.listKeysNewestFirst(flow, buckets) {
+		if !summary.isSealed(r.state.Settings.GetBucket(key.Bucket)) {
+			unsealed = slices.Insert(unsealed, 0, key.Bucket.UTC())
+		}
 		if keys = append(keys, key); len(keys) == limit {
 			break
 		}
 	}
 	slices.Reverse(keys)
+	arrivals, err := r.listArrivals(ctx, []registry.RecordKey{{Bucket: flow.FirstSeen, Fingerprint: flow.Fingerprint}})
+	if err != nil {
+		return nil, err
+	}
 	flows, err := r.describeKeys(ctx, keys)
 	return api.FlowHistory{
-		Fingerprint: flow.Fingerprint,
-		FirstSeen:   flow.FirstSeen.UTC(),
-		LastSeen:    r.getPresence(flow, model.TimeRange{To: maxTime}).newest.Bucket.UTC(),
-		BucketCount: r.getPresence(flow, buckets).bucketCount,
-		Buckets:     flows,
+		Fingerprint:     flow.Fingerprint,
+		FirstSeen:       flow.FirstSeen.UTC(),
+		LastSeen:        r.getPresence(flow, model.TimeRange{To: maxTime}).newest.Bucket.UTC(),
+		FirstArrival:    arrivals[0],
+		BucketCount:     r.getPresence(flow, buckets).bucketCount,
+		UnsealedBuckets: unsealed,
+		Buckets:         flows,
 	}, err
 }
 
@@ -94,4 +109,24 @@ func (r *reader) describeKeys(ctx context.Context, keys []registry.RecordKey) ([
 		return err
 	})
 	return flows, err
+}
+
+// listArrivals returns the window start of the representative of each of keys, or nil if its record has expired.
+func (r *reader) listArrivals(ctx context.Context, keys []registry.RecordKey) ([]*time.Time, error) {
+	arrivals := make([]*time.Time, 0, len(keys))
+	for batch := range slices.Chunk(keys, lookupBatchSize) {
+		records, err := r.Registry.GetRecords(ctx, batch, registry.WithoutCounts)
+		if err != nil {
+			return nil, err
+		}
+		r.recordProgress()
+		for _, record := range records {
+			var arrival *time.Time
+			if record != nil {
+				arrival = new(record.Representative.Start.UTC())
+			}
+			arrivals = append(arrivals, arrival)
+		}
+	}
+	return arrivals, nil
 }

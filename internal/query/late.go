@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -60,7 +61,8 @@ func (r *reader) streamLateReport(ctx context.Context, output *responseStream) e
 	})
 	var totals lateCounts
 	output.appendText(`{"from":"` + api.FormatTime(from.UTC()) + `",`)
-	output.appendText(`"window":"` + r.state.Settings.Window.String() + `","late":[`)
+	output.appendText(`"window":"` + r.state.Settings.Window.String() + `",`)
+	output.appendText(`"max_window":"` + metadata.MaxWindow.String() + `","late":[`)
 	if isSummary {
 		totals, err = r.readLateCounts(ctx, starts, service)
 	} else {
@@ -73,9 +75,35 @@ func (r *reader) streamLateReport(ctx context.Context, output *responseStream) e
 		return err
 	}
 	output.appendText(`],"services":[`)
-	err = r.writeLateCounts(output, time.Time{}, totals)
-	output.appendText("]}")
-	return err
+	defer output.appendText("]}")
+	return r.writeLateTotals(ctx, output, totals)
+}
+
+// writeLateTotals writes api.LateReport.Services.
+func (r *reader) writeLateTotals(ctx context.Context, output *responseStream, totals lateCounts) error {
+	for batch := range slices.Chunk(totals.listByCount(), lookupBatchSize/model.MaxLateSamples) {
+		var samples []model.TraceID
+		for _, count := range batch {
+			samples = append(samples, count.SampleTraceIDs...)
+		}
+		memberships, err := r.findTrace(ctx, samples...)
+		if err != nil {
+			return err
+		}
+		isStored := map[model.TraceID]bool{}
+		for _, membership := range memberships {
+			isStored[membership.Member.Trace.ID] = true
+		}
+		for _, count := range batch {
+			late := describeLateCount(count, r.state.Settings)
+			late.StoredTraceIDs = slices.DeleteFunc(slices.Clone(count.SampleTraceIDs),
+				func(id model.TraceID) bool { return !isStored[id] })
+			if err := cmp.Or(output.beginElement(), output.appendJSON(late)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // writeLateBuckets writes the counts of each of buckets and returns their sums.

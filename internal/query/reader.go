@@ -95,9 +95,9 @@ func (r *reader) runOnShards(ctx context.Context, run func(context.Context, mode
 	return r.runUnqueuedRead(ctx, func() error { return r.Registry.RunOnShards(ctx, run) })
 }
 
-func (r *reader) findTrace(ctx context.Context, id model.TraceID) (memberships []registry.Membership, err error) {
+func (r *reader) findTrace(ctx context.Context, ids ...model.TraceID) (memberships []registry.Membership, err error) {
 	err = r.runUnqueuedRead(ctx, func() error {
-		memberships, err = r.Registry.FindTrace(ctx, id)
+		memberships, err = r.Registry.FindTrace(ctx, ids...)
 		return err
 	})
 	return memberships, err

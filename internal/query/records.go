@@ -1,10 +1,13 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
@@ -30,8 +33,12 @@ func (r *reader) streamFlows(ctx context.Context, output *responseStream) error 
 
 func (r *reader) streamOneFlow(ctx context.Context, output *responseStream) (err error) {
 	var key registry.RecordKey
-	r.parameters.readValue("fingerprint", &key.Fingerprint)
-	if key.Bucket, err = r.openBucket(ctx); err != nil {
+	key.Fingerprint, err = r.readFingerprint(ctx, "fingerprint")
+	if err != nil {
+		return err
+	}
+	key.Bucket, err = r.openBucket(ctx)
+	if err != nil {
 		return err
 	}
 	if err := r.retainMemory(ctx, pageMemory); err != nil {
@@ -63,6 +70,9 @@ func (r *reader) streamSelection(
 	if err != nil {
 		return err
 	}
+	if err := checkTagKeys(selected.labels.Tags, r.state.Identity.GetRules(bucket).TagKeys); err != nil {
+		return err
+	}
 	output.setHeader("Content-Type", "application/x-ndjson")
 	if selected.getRank == nil {
 		return r.visitUnsortedPage(ctx, registry.RecordQuery{Bucket: bucket, Detail: detail}, selected, write)
@@ -73,6 +83,19 @@ func (r *reader) streamSelection(
 	}
 	output.setHeader("Flowdedup-Match-Count", strconv.Itoa(matchCount))
 	return r.visitKeys(ctx, keys, detail, write)
+}
+
+// checkTagKeys fails if the key of one of filters, which are "key" or "key=value", is not in a bucket's tagKeys.
+func checkTagKeys(filters, tagKeys []string) error {
+	for _, filter := range filters {
+		key, _, _ := strings.Cut(filter, "=")
+		if !slices.Contains(tagKeys, key) {
+			return newError(http.StatusBadRequest, "%.80q is not a tag key of this bucket, so no flow has it. "+
+				"Its tag keys are: %s. The search at /api/traces finds stored traces by any attribute.",
+				key, cmp.Or(strings.Join(tagKeys, ", "), "none"))
+		}
+	}
+	return nil
 }
 
 func (r *reader) describeRecord(ctx context.Context, record *registry.Record) (api.Flow, error) {

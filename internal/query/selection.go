@@ -89,6 +89,7 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 func (r *reader) matchLabels(
 	ctx context.Context, filter *shape.Filter, key registry.RecordKey, encoded []byte,
 ) (bool, error) {
+	filter = removeFingerprintWords(filter, key.Fingerprint)
 	if filter.IsEmpty() {
 		return true, nil
 	}

@@ -117,7 +117,8 @@ func hasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, er
 }
 
 // readTrace returns the earliest stored window of id that opened in the first of startRanges that has one.
-// Windows are separate traces, so they are never merged.
+// Windows are separate traces, so they are never merged. As in the export, member names the trace's own record, or
+// else the group that it joined first.
 func (r *reader) readTrace(
 	ctx context.Context, id model.TraceID, startRanges ...model.TimeRange,
 ) (member registry.Member, trace otlp.StoredTrace, err error) {
@@ -125,6 +126,7 @@ func (r *reader) readTrace(
 	if err != nil {
 		return member, trace, err
 	}
+	slices.SortStableFunc(memberships, compareMemberships)
 	for _, starts := range startRanges {
 		for _, membership := range memberships {
 			if starts.Contains(membership.Member.Trace.Start) {
@@ -134,6 +136,17 @@ func (r *reader) readTrace(
 		}
 	}
 	return member, trace, newError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
+}
+
+func compareMemberships(left, right registry.Membership) int {
+	getRank := func(membership registry.Membership) model.Time {
+		if membership.IsRepresentative {
+			return 0
+		}
+		return membership.StoredAt
+	}
+	return cmp.Or(cmp.Compare(left.Member.Trace.Start, right.Member.Trace.Start),
+		cmp.Compare(getRank(left), getRank(right)))
 }
 
 // openTrace returns the spans of member, and retains the memory for converting them.

@@ -32,6 +32,7 @@ func TestWebPage(t *testing.T) {
 		runProgram(t, "browser", []string{
 			"CHROMIUM=" + chromium, "PAGE_URL=http://" + cluster.Nodes[1].API + "/", "MARKUP_NAME=" + markupName,
 			"OTLP_URL=http://" + cluster.Nodes[0].OTLPHTTP + "/v1/traces", fmt.Sprint("NODE_PID=", cluster.Nodes[1].PID),
+			fmt.Sprintf("OTHER_NODE_PIDS=%d %d", cluster.Nodes[0].PID, cluster.Nodes[2].PID),
 			fmt.Sprint("BUCKET_MILLISECONDS=", cluster.Bucket.Milliseconds()),
 			fmt.Sprint("RECOGNITION_MILLISECONDS=", (cluster.Window + cluster.Lookback).Milliseconds()),
 		}, "node", script)
@@ -53,6 +54,10 @@ func TestWebPage(t *testing.T) {
 	t.Run("incident", func(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{Lookback: 5 * time.Minute}), "incident.js")
+	})
+	t.Run("navigation", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{Lookback: 5 * time.Minute}), "navigation.js")
 	})
 	t.Run("late spans", func(t *testing.T) {
 		t.Parallel()

@@ -11,22 +11,22 @@ import (
 const (
 	// maxWindowPlusLag leaves 30 s for the normal lag and a failover.
 	maxWindowPlusLag = 90 * time.Second
-	// maxWindow applies to new clusters. Earlier releases have created clusters with longer windows.
-	maxWindow = time.Minute
+	// MaxWindow applies to new clusters. Earlier releases have created clusters with longer windows.
+	MaxWindow = time.Minute
 )
 
 // checkNewWindow returns an error if a cluster with window could not meet the deadline.
 func checkNewWindow(window time.Duration) error {
-	if window > maxWindow {
+	if window > MaxWindow {
 		return fmt.Errorf("window %v exceeds %v, so flows could not be stored within 2 minutes of a bucket's end",
-			window, maxWindow)
+			window, MaxWindow)
 	}
 	return nil
 }
 
 // getRefusalLag returns the excess lag above which the cluster refuses all spans.
 func (s *State) getRefusalLag() time.Duration {
-	return min(maxWindowPlusLag-min(s.Settings.Window, maxWindow), maxExcessLag)
+	return min(maxWindowPlusLag-min(s.Settings.Window, MaxWindow), maxExcessLag)
 }
 
 // getTargetLag returns the expected excess lag at which the cluster accepts spans as fast as it finishes them.

@@ -121,6 +121,15 @@ func (c *Client) GetCardinalityReport(
 	return getJSON[CardinalityReport](ctx, c, formatBucketPath(bucket, "cardinality"), parameters)
 }
 
+// ResolveFingerprint returns the fingerprint of the only retained flow that starts with prefix, of 8 to 32 hex digits.
+func (c *Client) ResolveFingerprint(ctx context.Context, prefix string) (model.Fingerprint, error) {
+	history, err := getJSON[FlowHistory](ctx, c, "flows/"+url.PathEscape(prefix), url.Values{"limit": {"1"}})
+	if err != nil {
+		return model.Fingerprint{}, err
+	}
+	return history.Fingerprint, nil
+}
+
 // GetFlowHistory returns the counts of a flow in each bucket.
 func (c *Client) GetFlowHistory(
 	ctx context.Context, fingerprint model.Fingerprint, parameters url.Values,

@@ -12,10 +12,14 @@ type FlowHistory struct {
 	// FirstSeen and LastSeen are bucket starts. FirstSeen may precede the retained buckets.
 	FirstSeen time.Time `json:"first_seen"`
 	LastSeen  time.Time `json:"last_seen"`
+	// FirstArrival is the WindowStart of the record of FirstSeen, or nil if that has expired.
+	FirstArrival *time.Time `json:"first_arrival"`
 	// BucketCount counts the buckets of the requested range that have the flow.
 	BucketCount int `json:"bucket_count"`
 	// Buckets has the newest of those, up to the limit, in ascending order.
 	Buckets []Flow `json:"buckets"`
+	// UnsealedBuckets has the starts of those whose counts can still grow.
+	UnsealedBuckets []time.Time `json:"unsealed_buckets"`
 }
 
 // Changes is the response of GET /api/v1/changes. It covers flows that are complete or have an external parent.
@@ -37,7 +41,7 @@ type Changes struct {
 	HasIdentityChanged bool `json:"identity_changed"`
 	// MayHaveLostSpans is true if a bucket of either range has Bucket.MayHaveLostSpans.
 	MayHaveLostSpans bool `json:"may_have_lost_spans"`
-	// Causes groups the first 2,000 new flows, or fewer large ones, in descending order of FlowCount.
+	// Causes groups the first 2,000 new flows, or fewer large ones. Failures come first, and then more traces.
 	Causes       []Cause       `json:"causes"`
 	ShiftedCount int           `json:"shifted_count"`
 	Shifted      []ShiftedFlow `json:"shifted"`
@@ -51,6 +55,8 @@ type ChangedFlow struct {
 	Flow
 	// BucketCount counts the buckets of that range that have the flow.
 	BucketCount int `json:"bucket_count"`
+	// FirstArrival is as in FlowHistory.
+	FirstArrival *time.Time `json:"first_arrival"`
 }
 
 // Difference is the response of GET /api/v1/flows/{fingerprint}/difference.
@@ -122,6 +128,8 @@ type TraceWindow struct {
 	Fingerprint model.Fingerprint `json:"fingerprint,omitzero"`
 	// HasLateSpans is true if spans of the trace arrived after the window.
 	HasLateSpans bool `json:"has_late_spans"`
+	// IsBucketSealed is true if the counts of the window's bucket are final.
+	IsBucketSealed bool `json:"bucket_sealed"`
 	// Records has up to 20 records whose groups store the trace, its own first. For a repeat it has
 	// the record of the flow's representative.
 	Records []Flow `json:"records"`

@@ -28,11 +28,11 @@ paths:
         - {name: operation, in: query, description: That span has this name., schema: {type: string}}
         - name: tag
           in: query
-          description: Some span has this identity tag, given as key or key=value.
+          description: Some span has this identity tag, given as key or key=value. The value matches the tag's text, whatever its type. A key that is not a tag key of the bucket gives 400.
           schema: {type: array, items: {type: string}}
         - name: search
           in: query
-          description: Each word occurs in some service, span name or tag value, in any case.
+          description: Each word occurs in some service, span name or tag value, in any case, or is 8 or more leading digits of the fingerprint.
           schema: {type: string}
         - {name: complete, in: query, schema: {type: boolean}}
         - {name: errors, in: query, description: Whether error_count is positive., schema: {type: boolean}}
@@ -124,7 +124,7 @@ paths:
       summary: Compare a flow with the nearest known flow, or with the flow named by against.
       parameters:
         - $ref: "#/components/parameters/fingerprint"
-        - {name: against, in: query, schema: {$ref: "#/components/schemas/ID"}}
+        - {name: against, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{8,32}$"}}
       responses:
         "200":
           description: The union of both trees, depth first.
@@ -284,7 +284,12 @@ paths:
 components:
   parameters:
     start: {name: start, in: path, required: true, schema: {$ref: "#/components/schemas/Time"}}
-    fingerprint: {name: fingerprint, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    fingerprint:
+      name: fingerprint
+      in: path
+      required: true
+      description: A fingerprint, or a prefix that only one retained flow has.
+      schema: {type: string, pattern: "^[0-9a-fA-F]{8,32}$"}
     trace_id: {name: trace_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     from: {name: from, in: query, description: Rounded down to a bucket., schema: {$ref: "#/components/schemas/Time"}}
     to: {name: to, in: query, description: Exclusive and rounded up., schema: {$ref: "#/components/schemas/Time"}}
@@ -394,10 +399,11 @@ components:
         traces: {$ref: "#/components/schemas/TracesData"}
     LateReport:
       type: object
-      required: [from, window, late, services]
+      required: [from, window, max_window, late, services]
       properties:
         from: {$ref: "#/components/schemas/Time"}
         window: {$ref: "#/components/schemas/Duration"}
+        max_window: {$ref: "#/components/schemas/Duration"}
         late: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
         services: {type: array, items: {$ref: "#/components/schemas/LateSpans"}}
     LateSpans:
@@ -415,6 +421,10 @@ components:
         window_for_all: {$ref: "#/components/schemas/Duration"}
         beyond_lookback: {type: boolean}
         sample_trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        stored_trace_ids:
+          type: array
+          description: In services, those of the samples that are stored. Absent if there is none.
+          items: {$ref: "#/components/schemas/ID"}
     CardinalityReport:
       type: object
       required: [bucket, flow_count, sampled, services, names, tag_keys, repetition, connection_setup]
@@ -425,6 +435,11 @@ components:
         services: {type: array, items: {$ref: "#/components/schemas/ServiceCardinality"}}
         names: {type: array, items: {$ref: "#/components/schemas/NameCardinality"}}
         tag_keys: {type: array, items: {$ref: "#/components/schemas/TagCardinality"}}
+        suggested_tag_keys:
+          type: array
+          nullable: true
+          description: The cluster's tag keys without the first of tag_keys, if that is the largest cause.
+          items: {type: string}
         repetition: {$ref: "#/components/schemas/Repetition"}
         connection_setup: {nullable: true, allOf: [{$ref: "#/components/schemas/ConnectionSetup"}]}
     ConnectionSetup:
@@ -485,13 +500,22 @@ components:
         key: {type: string}
     FlowHistory:
       type: object
-      required: [fingerprint, first_seen, last_seen, bucket_count, buckets]
+      required: [fingerprint, first_seen, first_arrival, last_seen, bucket_count, buckets, unsealed_buckets]
       properties:
         fingerprint: {$ref: "#/components/schemas/ID"}
         first_seen: {$ref: "#/components/schemas/Time"}
+        first_arrival: &first_arrival
+          type: string
+          format: date-time
+          nullable: true
+          description: The window_start of the flow's record in the bucket first_seen, or null if that has expired.
         last_seen: {$ref: "#/components/schemas/Time"}
         bucket_count: {type: integer}
         buckets: {type: array, items: {$ref: "#/components/schemas/Flow"}}
+        unsealed_buckets:
+          type: array
+          description: The starts of those of buckets whose counts can still grow.
+          items: {$ref: "#/components/schemas/Time"}
     Changes:
       type: object
       required: [identity_changed, causes, shifted_count, shifted,
@@ -521,8 +545,9 @@ components:
     ChangedFlow:
       type: object
       allOf: [{$ref: "#/components/schemas/Flow"}]
-      required: [bucket_count]
+      required: [bucket_count, first_arrival]
       properties:
+        first_arrival: *first_arrival
         bucket_count: {type: integer}
     ShiftedFlow:
       type: object
@@ -580,6 +605,7 @@ components:
         status: {type: string, enum: [unknown, open, pending, representative, linked, repeat]}
         summary: {type: string}
         fingerprint: {$ref: "#/components/schemas/ID"}
+        bucket_sealed: {type: boolean, description: The counts of the window's bucket are final.}
         has_late_spans: {type: boolean}
         may_have_more_records: {type: boolean, description: records is at its limit of 20.}
         records: {type: array, items: {$ref: "#/components/schemas/Flow"}}

@@ -103,10 +103,17 @@ type LateReport struct {
 	// From is the start of the first retained bucket of the range.
 	From   time.Time `json:"from"`
 	Window Duration  `json:"window"`
+	// MaxWindow is the longest window with which a cluster can be created.
+	MaxWindow Duration `json:"max_window"`
 	// Late has one entry per bucket and service, by bucket and then by descending count.
 	Late []LateSpans `json:"late"`
 	// Services has one entry per service, summed over the buckets, by descending count.
 	Services []LateSpans `json:"services"`
+}
+
+// ExceedsMaxWindow reports whether no cluster can have window. It is false for a report without MaxWindow.
+func (r *LateReport) ExceedsMaxWindow(window Duration) bool {
+	return r.MaxWindow > 0 && window > r.MaxWindow
 }
 
 // LateSpans describes late spans of one service.
@@ -126,6 +133,8 @@ type LateSpans struct {
 	WindowForAll     Duration        `json:"window_for_all"`
 	IsBeyondLookback bool            `json:"beyond_lookback"`
 	SampleTraceIDs   []model.TraceID `json:"sample_trace_ids"`
+	// StoredTraceIDs has those of the samples that are stored. Only LateReport.Services has it.
+	StoredTraceIDs []model.TraceID `json:"stored_trace_ids,omitempty"`
 }
 
 // CardinalityReport is the response of GET /api/v1/buckets/{start}/cardinality. Each list is in
@@ -144,6 +153,9 @@ type CardinalityReport struct {
 	Repetition Repetition           `json:"repetition"`
 	// ConnectionSetup is nil if no flow has such a span.
 	ConnectionSetup *ConnectionSetup `json:"connection_setup"`
+	// SuggestedTagKeys is nil unless the first of TagKeys has a higher excess than each template and than loops. It then
+	// has the cluster's other tag keys.
+	SuggestedTagKeys []string `json:"suggested_tag_keys"`
 }
 
 // ConnectionSetup covers the spans in which a client opens a connection. They occur in few and arbitrary requests, so
@@ -157,7 +169,7 @@ type ConnectionSetup struct {
 
 // Repetition measures how the numbers of equal siblings multiply flows.
 type Repetition struct {
-	// SuggestedMaxSiblingCount removes nearly all of those flows. It is 0 if there are too few to matter.
+	// SuggestedMaxSiblingCount removes nearly all of those flows. It is 0 if there are none.
 	SuggestedMaxSiblingCount int `json:"suggested_max_sibling_count"`
 	// Limits has the values from 1 in ascending order.
 	Limits []SiblingLimit `json:"limits"`

@@ -6,7 +6,7 @@ import (
 	"flowdedup/internal/query/api"
 )
 
-// maxPrintedCauses limits the table of causes, whose last rows have one flow each.
+// maxPrintedCauses limits the table of causes.
 const maxPrintedCauses = 20
 
 func (p *Printer) printCauses(changes *api.Changes) {

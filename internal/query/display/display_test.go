@@ -75,3 +75,28 @@ func TestOnlyWindowsAtTheLookbackArePrintedAsLowerBounds(t *testing.T) {
 func TestLongestIntervalDoesNotOverflow(t *testing.T) {
 	require.Equal(t, "+2562047h47m16s", formatInterval("+", 1, math.MaxInt64))
 }
+
+func printToString(t *testing.T, printReport func(*Printer)) string {
+	var output strings.Builder
+	printer := NewPrinter(&output)
+	printReport(printer)
+	require.NoError(t, printer.Flush())
+	return output.String()
+}
+
+func TestLateReportRecommendsNoWindowAboveTheLimit(t *testing.T) {
+	var report api.LateReport
+	require.NoError(t, json.Unmarshal([]byte(`{"max_window": "1m0s", "services": [{"window_for_p99": "35s",
+		"window_for_all": "4m48s", "sample_trace_ids": ["f1000000000000000000000000000001"]}]}`), &report))
+	output := printToString(t, func(printer *Printer) { printer.PrintLateReport(&report) })
+	require.Regexp(t, ` 35s +none +f10+1 \(not stored\)\n\nnone: a window can be at most 1m0s`, output)
+}
+
+func TestTraceTreeHasTheDroppedCounts(t *testing.T) {
+	trace := ptrace.NewTraces()
+	span := trace.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	span.SetDroppedLinksCount(372)
+	span.SetDroppedAttributesCount(457)
+	output := printToString(t, func(printer *Printer) { printer.PrintTrace(trace) })
+	require.Regexp(t, `links that the SDK dropped: 372\n +attributes that the SDK dropped: 457\n$`, output)
+}

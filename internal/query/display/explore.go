@@ -3,21 +3,35 @@ package display
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"flowdedup/internal/query/api"
 )
 
 // PrintFlowHistory prints a flow's counts and durations in each bucket.
 func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
-	p.Printf("Flow %s: first seen %s, last seen %s; %d of %d buckets shown.", history.Fingerprint,
-		api.FormatTime(history.FirstSeen), api.FormatTime(history.LastSeen), len(history.Buckets), history.BucketCount)
+	p.Printf("Flow %s: first seen %s, last seen in bucket %s; %d of %d buckets shown.", history.Fingerprint,
+		formatFirstSeen(history.FirstSeen, history.FirstArrival), api.FormatTime(history.LastSeen),
+		len(history.Buckets), history.BucketCount)
 	p.PrintRow()
 	p.PrintRow("BUCKET", "TRACES", "ERRORS", "P50", "P99", "REPRESENTATIVE", "NOTES")
 	for _, flow := range history.Buckets {
-		p.PrintRow(api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
+		bucket := api.FormatTime(flow.Bucket)
+		if slices.ContainsFunc(history.UnsealedBuckets, flow.Bucket.Equal) {
+			bucket += " (so far)"
+		}
+		p.PrintRow(bucket, flow.OccurrenceCount, flow.ErrorCount,
 			formatBounds(flow.RootDuration.P50BoundsSeconds), formatBounds(flow.RootDuration.P99BoundsSeconds),
 			flow.TraceID, formatNotes(&flow))
 	}
+}
+
+// formatFirstSeen returns arrival or, if that is unknown, names the flow's first bucket.
+func formatFirstSeen(bucket time.Time, arrival *time.Time) string {
+	if arrival == nil {
+		return "in bucket " + api.FormatTime(bucket)
+	}
+	return api.FormatTime(arrival.Truncate(time.Second))
 }
 
 // PrintChanges prints the new flows with their causes, the vanished flows and those whose durations have shifted.
@@ -56,11 +70,12 @@ func (p *Printer) printChangedFlows(kind string, totalCount int, flows []api.Cha
 	p.PrintRow()
 	p.Printf("%s flows: %d", kind, totalCount)
 	if totalCount > 0 {
-		p.PrintRow("FINGERPRINT", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION")
+		p.PrintRow("FINGERPRINT", "FIRST SEEN", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION")
 	}
 	for _, flow := range flows {
-		p.PrintRow(flow.Fingerprint, flow.BucketCount, api.FormatTime(flow.Bucket), flow.OccurrenceCount,
-			flow.ErrorCount, shortenText(flow.RootService), shortenText(flow.RootName))
+		p.PrintRow(flow.Fingerprint, formatFirstSeen(flow.FirstSeen, flow.FirstArrival), flow.BucketCount,
+			api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
+			shortenText(flow.RootService), shortenText(flow.RootName))
 	}
 }
 
@@ -78,7 +93,12 @@ func (p *Printer) PrintDifference(difference *api.Difference) {
 	if difference.IsTruncated {
 		p.Printf("The flows are large, so only their upper levels are compared.")
 	}
-	p.Printf("Durations are those of each flow's newest representative.")
+	if difference.Nearest != nil {
+		p.Printf("The p50 of all traces in the newest bucket is %s, and that of the other flow %s.",
+			formatBounds(difference.Flow.RootDuration.P50BoundsSeconds),
+			formatBounds(difference.Nearest.RootDuration.P50BoundsSeconds))
+	}
+	p.Printf("The durations below are those of each flow's newest representative, which may not be typical.")
 	marks := map[api.SpanChange]string{api.SpanAdded: "+", api.SpanRemoved: "-", api.SpanChanged: "~"}
 	p.PrintRow()
 	p.PrintRow("", "SERVICE", "NAME", "DURATION", "OTHER FLOW", "TAGS")
@@ -106,6 +126,9 @@ func (p *Printer) PrintExplanation(explanation *api.Explanation) {
 		groups := window.Records
 		if window.Status == api.TraceRepresentative || window.Status == api.TraceRepeat {
 			p.PrintFlows(groups[:1])
+			if !window.IsBucketSealed {
+				p.Printf("The bucket is not sealed, so these counts still grow.")
+			}
 			groups = groups[1:]
 		}
 		p.printGroups(groups)

@@ -73,21 +73,40 @@ func (p *Printer) PrintLateReport(report *api.LateReport) {
 	p.PrintRow("SERVICE", "LATE SPANS", "ERRORS", "LATE BY P50", "P99", "MAX",
 		"WINDOW FOR 99%", "WINDOW FOR ALL", "SAMPLE TRACE")
 	for _, late := range report.Services {
-		var sample any = "-"
-		if len(late.SampleTraceIDs) > 0 {
-			sample = late.SampleTraceIDs[0]
-		}
-		bound, p99Bound := "", ""
+		bound := ""
 		if late.IsBeyondLookback {
 			bound = ">="
 		}
-		if late.WindowForP99 == late.WindowForAll {
-			p99Bound = bound
+		formatWindow := func(window api.Duration) string {
+			switch {
+			case report.ExceedsMaxWindow(window):
+				return "none"
+			case window == late.WindowForAll:
+				return bound + window.String()
+			}
+			return window.String()
 		}
 		p.PrintRow(shortenText(late.Service), late.Count, late.ErrorCount, formatBounds(late.Lateness.P50BoundsSeconds),
 			formatBounds(late.Lateness.P99BoundsSeconds), bound+formatSeconds(late.MaxLatenessSeconds),
-			p99Bound+late.WindowForP99.String(), bound+late.WindowForAll.String(), sample)
+			formatWindow(late.WindowForP99), formatWindow(late.WindowForAll), formatLateSample(&late))
 	}
+	hasNoWindow := func(late api.LateSpans) bool { return report.ExceedsMaxWindow(late.WindowForAll) }
+	if slices.ContainsFunc(report.Services, hasNoWindow) {
+		p.PrintRow()
+		p.Printf("none: a window can be at most %s. "+
+			"Shorten that service's export delay, or let its long work start a linked trace.", report.MaxWindow)
+	}
+}
+
+// formatLateSample prefers a trace that can be looked up.
+func formatLateSample(late *api.LateSpans) string {
+	switch {
+	case len(late.StoredTraceIDs) > 0:
+		return late.StoredTraceIDs[0].String()
+	case len(late.SampleTraceIDs) > 0:
+		return late.SampleTraceIDs[0].String() + " (not stored)"
+	}
+	return "-"
 }
 
 // PrintCardinalityReport prints the causes of distinct flows, and the commands that remove repetition, connection
@@ -109,6 +128,12 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connecti
 	for _, tag := range report.TagKeys {
 		p.printCardinality(tag.Cardinality, tag.Key, strings.Join(tag.Examples, ", "))
 	}
+	if report.SuggestedTagKeys != nil {
+		p.PrintRow()
+		p.Printf("The first tag key is the largest cause. If its values need not distinguish flows, run:")
+		p.Printf("  flowdedup config set %s --tag-keys=%s",
+			connectionFlags, QuoteForShell(strings.Join(report.SuggestedTagKeys, ",")))
+	}
 	p.PrintRow()
 	p.printRepetition(&report.Repetition, connectionFlags)
 	p.PrintRow()
@@ -120,6 +145,10 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connecti
 			connectionFlags, QuoteForShell(setup.SuggestedRule.Pattern))
 		p.PrintRow()
 	}
+	p.printTemplates(report, connectionFlags)
+}
+
+func (p *Printer) printTemplates(report *api.CardinalityReport, connectionFlags string) {
 	if len(report.Names) == 0 {
 		p.Printf("No span names differ only in identifiers.")
 		return
@@ -137,7 +166,7 @@ func (p *Printer) PrintCardinalityReport(report *api.CardinalityReport, connecti
 
 func (p *Printer) printRepetition(repetition *api.Repetition, connectionFlags string) {
 	if repetition.SuggestedMaxSiblingCount == 0 {
-		p.Printf("Flows that exist only because of the length of a loop: %d", repetition.Limits[0].ExcessFlowCount)
+		p.Printf("No flows differ only in the length of a loop.")
 		return
 	}
 	p.PrintRow("FLOWS", "REPEATS UP TO", "SERVICE", "REPEATED SPAN")

@@ -3,6 +3,7 @@ package display
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -47,7 +48,23 @@ func (p *Printer) PrintTrace(trace ptrace.Traces) {
 		for _, link := range row.span.Links().All() {
 			p.PrintRow("", "", "", "", "", indentText("link to trace "+link.TraceID().String(), row.depth+1))
 		}
+		for _, dropped := range describeDroppedItems(row.span) {
+			p.PrintRow("", "", "", "", "", indentText(dropped, row.depth+1))
+		}
 	}
+}
+
+// describeDroppedItems returns a line for each kind of item of span that has exceeded a limit of the SDK.
+func describeDroppedItems(span ptrace.Span) (lines []string) {
+	addLine := func(kind string, count uint32) {
+		if count > 0 {
+			lines = append(lines, fmt.Sprintf("%s that the SDK dropped: %d", kind, count))
+		}
+	}
+	addLine("links", span.DroppedLinksCount())
+	addLine("events", span.DroppedEventsCount())
+	addLine("attributes", span.DroppedAttributesCount())
+	return lines
 }
 
 func formatInterval(prefix string, start, end pcommon.Timestamp) string {

@@ -1,6 +1,7 @@
 package jaeger
 
 import (
+	"encoding/hex"
 	"iter"
 	"slices"
 	"strings"
@@ -105,7 +106,7 @@ func (s *storedSpan) getDuration() time.Duration {
 }
 
 // visitTags visits the attributes, and then the tags for the OTLP fields that Jaeger's model lacks.
-func (s *storedSpan) visitTags(visit func(storedTag)) {
+func (s *storedSpan) visitTags(edit spanEdit, visit func(storedTag)) {
 	for attribute := range s.iterateMessages(spanAttributeField) {
 		visit(readTag(attribute))
 	}
@@ -128,6 +129,17 @@ func (s *storedSpan) visitTags(visit func(storedTag)) {
 	visitText("otel.scope.name", s.scopeName)
 	visitText("otel.scope.version", s.scopeVersion)
 	visitText("w3c.tracestate", s.fields[traceStateField].data)
+	visitCount := func(key string, count uint64) {
+		if count > 0 {
+			visit(storedTag{[]byte(key), value{number: intField, integer: count}})
+		}
+	}
+	visitCount("otel.dropped_attributes_count", s.fields[droppedAttributesField].integer)
+	visitCount("otel.dropped_events_count", s.fields[droppedEventsField].integer)
+	visitCount("otel.dropped_links_count", s.fields[droppedLinksField].integer)
+	if edit.id != 0 {
+		visitText(sharedIDKey, hex.AppendEncode(nil, s.fields[spanIDField].data))
+	}
 }
 
 func (s *storedSpan) getStatusCode() tracepb.Status_StatusCode {

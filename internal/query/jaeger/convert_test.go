@@ -45,8 +45,8 @@ func TestMemoryOfAConversionIsIndependentOfTheFieldCount(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	encoder := Encoder{Rewriter: new(IDRewriter), Flush: func(output []byte) []byte { return output[:0] }}
 	encoder.AppendSpans(nil, part)
-	query := Query{Tags: map[string]string{"list": "[]"}}
-	require.Empty(t, maps.Collect(query.IterateMatches(part, nil, "")))
+	matcher := Matcher{Query: Query{Tags: map[string]string{"list": "[]"}}}
+	require.Empty(t, maps.Collect(matcher.IterateMatches(part)))
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(part)))
 }
@@ -76,7 +76,7 @@ func TestLargeValuesAreEncodedInChunks(t *testing.T) {
 		value := tag.Value.(string)
 		for searched, expectedCount := range map[string]int{value: 1, value + "x": 0, value[:len(value)-1]: 0} {
 			query := Query{Tags: map[string]string{tag.Key: searched}}
-			require.Len(t, maps.Collect(query.IterateMatches(part, nil, "")), expectedCount)
+			require.Len(t, maps.Collect((&Matcher{Query: query}).IterateMatches(part)), expectedCount)
 		}
 	}
 }

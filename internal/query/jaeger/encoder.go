@@ -65,9 +65,7 @@ func (e *Encoder) writeSpan(span *storedSpan, edit spanEdit) {
 	e.writeText(`,"tags":[`)
 	tagCount, logCount := 0, 0
 	writeTag := func(tag storedTag) { e.writeTag(tag, &tagCount) }
-	if span.visitTags(writeTag); edit.id != 0 {
-		writeTag(newStringTag(sharedIDKey, hex.AppendEncode(nil, span.fields[spanIDField].data)))
-	}
+	span.visitTags(edit, writeTag)
 	e.writeText(`],"logs":[`)
 	for event := range span.iterateMessages(eventField) {
 		e.beginElement(&logCount)

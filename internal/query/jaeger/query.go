@@ -4,8 +4,6 @@ import (
 	"iter"
 	"time"
 
-	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
-
 	"flowdedup/internal/otlp"
 )
 
@@ -21,38 +19,50 @@ func (q *Query) MatchesDuration(duration time.Duration) bool {
 	return duration >= q.MinDuration && (q.MaxDuration <= 0 || duration <= q.MaxDuration)
 }
 
-// matchesDurationAndStatus disregards an attribute named error, as the selection of flows does.
-func (q *Query) matchesDurationAndStatus(span *storedSpan) bool {
-	return q.MatchesDuration(span.getDuration()) &&
-		(q.Tags["error"] != "true" || span.getStatusCode() == tracepb.Status_STATUS_CODE_ERROR)
+// NeedsRewriter reports whether q has a condition on a tag that an IDRewriter adds.
+func (q *Query) NeedsRewriter() bool {
+	_, isCondition := q.Tags[sharedIDKey]
+	return isCondition
+}
+
+// Matcher applies a Query to the parts of one trace, in order. It sees the tags that an Encoder writes.
+type Matcher struct {
+	Query
+	// Rewriter and ProcessTags are as in Encoder. Rewriter may be nil unless Query.NeedsRewriter.
+	Rewriter    *IDRewriter
+	ProcessTags []otlp.Tag
+	Service     string
+
+	spanCount int
 }
 
 // IterateMatches yields the index of each span of part that satisfies every condition, and whether its
-// Process.ServiceName is service. As in Jaeger, a tag may be on the span, on one of its events or on its resource.
-// processTags is as in Encoder.
-func (q *Query) IterateMatches(part []byte, processTags []otlp.Tag, service string) iter.Seq2[int, bool] {
+// Process.ServiceName is m.Service. As in Jaeger, a tag may be on the span, on one of its events or on its resource.
+func (m *Matcher) IterateMatches(part []byte) iter.Seq2[int, bool] {
 	return func(yield func(index int, hasService bool) bool) {
 		// These disjoint sets have the keys of the satisfied conditions.
 		processKeys, spanKeys := map[string]bool{}, map[string]bool{}
 		matchTag := func(tag storedTag, keys map[string]bool) {
-			text, isCondition := q.Tags[string(tag.key)]
+			text, isCondition := m.Tags[string(tag.key)]
 			if isCondition && !processKeys[string(tag.key)] && !keys[string(tag.key)] && tag.value.matchesText(text) {
 				keys[string(tag.key)] = true
 			}
 		}
 		matchSpanTag := func(tag storedTag) { matchTag(tag, spanKeys) }
-		hasAllTags := func() bool { return len(processKeys)+len(spanKeys) == len(q.Tags) }
+		hasAllTags := func() bool { return len(processKeys)+len(spanKeys) == len(m.Tags) }
 		index := -1
-		for process := range iterateProcesses(part, processTags) {
+		for process := range iterateProcesses(part, m.ProcessTags) {
 			clear(processKeys)
 			process.visitTags(func(tag storedTag) { matchTag(tag, processKeys) })
-			hasService := process.serviceName.hasText(service)
+			hasService := process.serviceName.hasText(m.Service)
 			for span := range process.iterateSpans {
-				if index++; !q.matchesDurationAndStatus(span) {
+				edit := m.Rewriter.takeEdit(m.spanCount)
+				index, m.spanCount = index+1, m.spanCount+1
+				if !m.MatchesDuration(span.getDuration()) {
 					continue
 				}
 				if clear(spanKeys); !hasAllTags() {
-					span.visitTags(matchSpanTag)
+					span.visitTags(edit, matchSpanTag)
 					for event := range span.iterateMessages(eventField) {
 						visitEventTags(event, matchSpanTag)
 					}

@@ -103,8 +103,9 @@ func (r *IDRewriter) assignIDs(spans []otlp.SpanDescription, usedIDs []uint64) {
 }
 
 // takeEdit returns the edit of the span at position in stored order. The positions of successive calls must ascend.
+// A nil rewriter has no edits.
 func (r *IDRewriter) takeEdit(position int) (edit spanEdit) {
-	if len(r.edits) > 0 && r.edits[0].position == position {
+	if r != nil && len(r.edits) > 0 && r.edits[0].position == position {
 		edit, r.edits = r.edits[0], r.edits[1:]
 	}
 	return edit

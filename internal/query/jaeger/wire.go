@@ -22,6 +22,8 @@ const (
 	spanAttributeField, eventField, linkField = 9, 11, 13
 	statusField                               = 15
 
+	droppedAttributesField, droppedEventsField, droppedLinksField = 10, 12, 14
+
 	eventTimeField, eventNameField, eventAttributeField = 1, 2, 3
 	statusMessageField, statusCodeField                 = 2, 3
 

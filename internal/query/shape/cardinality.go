@@ -34,6 +34,8 @@ const (
 	broadTemplateCause
 	// embeddedTemplateCause is a TemplateCause under embeddedSyntax, until selectEmbeddedTemplates.
 	embeddedTemplateCause
+	// tokenTemplateCause is a TemplateCause of suggestTokenRule, until selectTokenTemplates.
+	tokenTemplateCause
 )
 
 // CauseKey identifies a Cause. Name is the template or the tag key.
@@ -174,7 +176,7 @@ func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) [
 			return nil
 		}
 		key := CauseKey{Kind: kind, Service: service, Name: suggested.template}
-		cause := a.addValue(key, hashPair(service, suggested.template), name, hash)
+		cause := a.addValue(key, hashPair(service, suggested.template)+suggested.tokenLength<<8, name, hash)
 		if cause.Rule.Pattern == "" {
 			cause.Rule = suggested.rule
 			a.byteCount += len(cause.Rule.Pattern)
@@ -195,6 +197,7 @@ func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) [
 		cause.stems = append(cause.stems, xxh3.HashString(removeDigits(strictName)))
 		a.byteCount += 2 * hashSize
 	}
+	addTemplate(tokenTemplateCause, suggestTokenRule(service, name))
 	if addTemplate(broadTemplateCause, broadSyntax.suggestRule(service, name)); templates == nil {
 		a.plainNames[nameHash] = true
 		return nil
@@ -288,6 +291,7 @@ func (a *CardinalityAnalysis) ListCauses() []*Cause {
 	}
 	a.selectTemplates()
 	a.selectEmbeddedTemplates()
+	a.selectTokenTemplates()
 	maps.DeleteFunc(a.causes, func(_ uint64, cause *Cause) bool {
 		return cause.Kind == TemplateCause && cause.ValueCount == 1
 	})

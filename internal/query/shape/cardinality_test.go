@@ -102,3 +102,31 @@ func TestNumberInsideAWordIsAnIdentifierIfItVaries(t *testing.T) {
 		require.NotRegexp(t, templates[0].Rule.Pattern, flows[0][1:])
 	}
 }
+
+func TestOneRuleMergesNamesWithABase64URLToken(t *testing.T) {
+	const alphabet, flowCount = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ-_", 200
+	random := rand.New(rand.NewPCG(3, 4))
+	for prefix, length := range map[string]int{"process/amq.gen-": 22, "spring.gen-": 22, "/orders/": 21} {
+		var flows []string
+		for token := make([]byte, length); len(flows) < flowCount; {
+			for index := range token {
+				token[index] = alphabet[random.IntN(len(alphabet))]
+			}
+			flows = append(flows, "0"+prefix+string(token))
+		}
+		template := listTemplates(NewCardinalityAnalysis(), flows...)[0]
+		require.Equal(t, prefix+"{token}", template.Name)
+		require.Greater(t, template.ExcessFlowCount, flowCount*8/10)
+		for _, flow := range flows {
+			require.Regexp(t, template.Rule.Pattern, flow[1:])
+		}
+	}
+}
+
+func TestWordsOfEqualLengthAreNoBase64URLTokens(t *testing.T) {
+	var flows []string
+	for letter := 'a'; letter <= 'z'; letter++ {
+		flows = append(flows, "0jobs/Settle_MerchantBatch-"+string(letter), "0jobs/settle_merchant_batch_"+string(letter))
+	}
+	require.Empty(t, listTemplates(NewCardinalityAnalysis(), flows...))
+}

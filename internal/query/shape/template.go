@@ -52,6 +52,8 @@ type suggestion struct {
 	result string
 	// hasLongToken is true if one of the identifiers is a long word that is not hexadecimal.
 	hasLongToken bool
+	// tokenLength distinguishes the rules of suggestTokenRule that have equal templates.
+	tokenLength uint64
 }
 
 // suggestRule returns a rule for the URL query in name or, without one, for its identifiers, or else nil.

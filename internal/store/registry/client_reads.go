@@ -81,6 +81,21 @@ func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (fl
 	return flow, err
 }
 
+// ListFingerprints returns the retained flows whose fingerprints have the first size bytes of prefix. size is at least
+// 4, so that they are in one shard.
+func (c *Client) ListFingerprints(
+	ctx context.Context, prefix model.Fingerprint, size int,
+) (fingerprints []model.Fingerprint, err error) {
+	rows := append(newKey(flowTable), prefix[:size]...)
+	err = c.visitFlowRows(ctx, prefix.GetShard(len(c.shards)), rows, false, func(flows []Flow) error {
+		for _, flow := range flows {
+			fingerprints = append(fingerprints, flow.Fingerprint)
+		}
+		return nil
+	})
+	return fingerprints, err
+}
+
 func (c *Client) visitFlowRows(
 	ctx context.Context, shard model.Shard, prefix key, withShapes bool, visit func([]Flow) error,
 ) error {

@@ -22,6 +22,7 @@ await runOnPage(async (page) => {
   const rows = page.locator("tbody tr");
   assert.equal(expected.service, "earliest");
   assert.match(await rows.first().textContent(), new RegExp(`^earliest.*${expected.window_for_all}$`));
+  assert.equal(await rows.first().getByRole("link").count(), 1);
   await page.getByText("In all retained buckets.").waitFor();
 
   await page.getByRole("button", { name: "Show more (22 left)" }).click();
@@ -38,6 +39,11 @@ await runOnPage(async (page) => {
   await openRoute(page, "#/late?from=2020-01-01T12:00:00%2B02:00", "Services that miss");
   assert.deepEqual((await page.locator("tbody td").allTextContents()).slice(-2), ["3s", "≥ 13s"]);
   await page.getByText("from 2020-01-01 10:00:00 UTC to now. Late spans").waitFor();
+
+  report.services = [{ ...report.services[0], window_for_all: "4m48s", stored_trace_ids: undefined }];
+  await openRoute(page, "#/late", "Services that miss", "late-none");
+  assert.deepEqual((await page.locator("tbody td").allTextContents()).slice(-2), ["3s", "none"]);
+  assert.equal(await page.locator("tbody a").count(), 0);
 
   // The response starts after the requested range.
   await openRoute(page, "#/late?from=2019-01-01T00:00:00Z", "Services that miss");

@@ -24,7 +24,8 @@ export const formatAPIURL = (segments, query) => formatURL(["v1", ...segments], 
 
 /** @param {string} url @param {AbortSignal} [signal] */
 export async function fetchResponse(url, signal = viewController.signal) {
-  const response = await fetch(url, { signal }).catch((cause) => {
+  // With its cache, Chromium holds a request back until an earlier one for the same URL has been answered.
+  const response = await fetch(url, { signal, cache: "no-store" }).catch((cause) => {
     throw new Error("This node does not answer.", { cause });
   });
   if (response.ok) return response;

@@ -3,6 +3,7 @@
 import { fetchBuckets, findDefaultBucket, tryFetchBuckets } from "./buckets.js";
 import { createElement } from "./dom.js";
 import { createBucketField, createFilterForm } from "./filters.js";
+import { completeRoute, formatRoute } from "./routes.js";
 
 /** @import {Field} from "./filters.js" */
 /** @import {Bucket} from "./types.js" */
@@ -15,10 +16,14 @@ import { createBucketField, createFilterForm } from "./filters.js";
 export async function createBucketFrame(view, title, query, fields) {
   const buckets = await tryFetchBuckets();
   const start = query.bucket ?? (buckets ? findDefaultBucket(buckets).start : "");
+  if (start) completeRoute(view, { ...query, bucket: start });
   /** @returns {Promise<Partial<Bucket> & {start: string}>} */
   async function getBucket() {
     const retained = buckets ?? await fetchBuckets();
-    return start ? retained.find((bucket) => bucket.start === start) ?? { start } : findDefaultBucket(retained);
+    if (start) return retained.find((bucket) => bucket.start === start) ?? { start };
+    const bucket = findDefaultBucket(retained);
+    location.replace(formatRoute(view, { ...query, bucket: bucket.start }));
+    return bucket;
   }
   const form = createFilterForm(view, { ...query, bucket: start }, [createBucketField(buckets ?? []), ...fields]);
   return { elements: [createElement("h1", title), form], getBucket };

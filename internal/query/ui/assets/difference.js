@@ -1,13 +1,15 @@
 /** The spans in which a flow differs from the nearest known flow. */
 
 import { fetchJSON } from "./api.js";
-import { createBadge, createFlowLink, createNotice, createOperation, indentElement } from "./components.js";
+import {
+  createBadge, createFlowLink, createNotice, createOperation, createPercentile, indentElement,
+} from "./components.js";
 import { createElement, setAttributes } from "./dom.js";
 import { formatCount, formatQuantity, formatSeconds } from "./format.js";
 import { createIncrementalList } from "./lists.js";
 import { getHistoryValue, setHistoryValue } from "./routes.js";
 
-/** @import {Difference, SpanDifference} from "./types.js" */
+/** @import {Difference, Flow, SpanDifference} from "./types.js" */
 
 /** A difference with more spans starts with only its changes. */
 const maxUnfilteredSpanCount = 40;
@@ -37,8 +39,13 @@ function listChangesWithAncestors(spans) {
   }).reverse();
 }
 
-/** @param {SpanDifference[]} spans */
-function createSpanList(spans) {
+/** The rows have the durations of two single traces, which can be far from typical. @param {Flow[]} flows */
+const createMedianRow = (flows) => createElement("div.difference-header.median",
+  createElement("div.muted.small", "p50 of all traces of the bucket. The rows below are the representatives."),
+  flows.map((flow) => createElement("b.number.small", createPercentile(flow.root_duration, "p50"))));
+
+/** @param {SpanDifference[]} spans @param {Flow[]} flows The other flow and this one. */
+function createSpanList(spans, flows) {
   const checkbox = /** @type {HTMLInputElement} */ (setAttributes(createElement("input"), { type: "checkbox" }));
   const container = createElement("div");
   function showSpans() {
@@ -54,15 +61,14 @@ function createSpanList(spans) {
   showSpans();
   const toggle = createElement("label.toolbar", checkbox, "Changes only",
     createElement("span.muted.small", `with their ancestors, of ${formatQuantity(spans.length, "span")}`));
-  const titles = ["That flow", "This flow"].map((title) => setAttributes(createElement("div.number.muted.small", title),
-    { title: "The span's duration in the flow's newest representative" }));
-  return [createElement("div.difference-header", toggle, titles), container];
+  const titles = ["That flow", "This flow"].map((title) => createElement("div.number.muted.small", title));
+  return [createElement("div.difference-header", toggle, titles), createMedianRow(flows), container];
 }
 
 /** @param {string} fingerprint */
 export async function renderDifference(fingerprint) {
   /** @type {Difference} */
-  const { nearest, spans, truncated } = await fetchJSON(["flows", fingerprint, "difference"]);
+  const { flow, nearest, spans, truncated } = await fetchJSON(["flows", fingerprint, "difference"]);
   if (!nearest) return createElement("p.muted", "No known flow has an operation in common with this one.");
   const counts = ["changed", "added", "removed"].map((change) =>
     `${formatCount(spans.filter((span) => span.change === change).length)} ${change}`);
@@ -71,5 +77,5 @@ export async function renderDifference(fingerprint) {
       truncated && createBadge("warning", "only the upper levels are compared")),
     nearest.error_count > 0 &&
       createNotice("warning", "That flow has errors too, so an unchanged span may be one that fails."),
-    createSpanList(spans));
+    createSpanList(spans, [nearest, flow]));
 }

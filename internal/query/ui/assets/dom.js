@@ -33,6 +33,10 @@ export function createLink(href, ...children) {
   return setAttributes(createElement("a", children), { href });
 }
 
+/** Returns a message of the API, in which backticks enclose commands. @param {string} text @returns {Child[]} */
+export const renderMessage = (text) =>
+  text.split(/`([^`]*)`/).map((part, index) => (index % 2 === 1 ? createElement("code", part) : part));
+
 /** @param {string} text @param {() => void} handleClick */
 export function createButton(text, handleClick) {
   const button = /** @type {HTMLButtonElement} */ (createElement("button.secondary", text));

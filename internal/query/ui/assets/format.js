@@ -23,6 +23,15 @@ export const formatBytes = (byteCount) => `${formatCount(Number((byteCount / 2 *
 /** @param {string} time In RFC 3339 and UTC. */
 export const formatTime = (time) => time.slice(0, 19).replace("T", " ");
 
+/**
+ * Returns the arrival of a flow's first representative or, if the response lacks that, names its bucket.
+ * @param {{first_seen: string, first_arrival?: string | null, bucket?: string, window_start?: string}} flow
+ */
+export function formatFirstSeen({ first_seen: firstBucket, first_arrival: firstArrival, bucket, window_start: start }) {
+  const arrival = bucket === firstBucket ? start : firstArrival;
+  return arrival ? formatTime(arrival) : `in bucket ${formatTime(firstBucket)}`;
+}
+
 /** Returns three significant digits below a minute, and otherwise the two largest units. @param {number} seconds */
 export function formatSeconds(seconds) {
   const sign = seconds < 0 ? "-" : "";

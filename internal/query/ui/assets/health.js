@@ -2,7 +2,7 @@
 
 import { fetchStatus, statusTimeoutSeconds } from "./api.js";
 import { createBadge, createNotice } from "./components.js";
-import { createElement, createLink } from "./dom.js";
+import { createElement, createLink, renderMessage } from "./dom.js";
 import { formatQuantity } from "./format.js";
 import { renderAsynchronously } from "./loading.js";
 import { formatRoute } from "./routes.js";
@@ -17,8 +17,8 @@ const maxNoticeCount = 3;
 let otherAddresses = [];
 
 /** @param {string} colorClass @param {Problem} problem */
-const describeProblem = (colorClass, { description, remedy }) =>
-  createNotice(colorClass, description, " ", createElement("span.muted", remedy));
+const describeProblem = (colorClass, { description, remedy = "" }) =>
+  createNotice(colorClass, renderMessage(description), " ", createElement("span.muted", renderMessage(remedy)));
 
 /** @param {Status} status */
 function describeStatus(status) {
@@ -28,18 +28,19 @@ function describeStatus(status) {
     createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ",
       status.limited_services && createLink(formatRoute("services"),
         createBadge("bad", `${formatQuantity(status.limited_services.length, "service")} limited`)),
-      status.summary),
+      renderMessage(status.summary)),
     status.problems.map((problem) => describeProblem("bad", problem)),
     status.notices.slice(0, maxNoticeCount).map((notice) => describeProblem("warning", notice)),
     status.notices.length > maxNoticeCount &&
-      createElement("p.muted", `flowdedup status lists all ${status.notices.length} notices.`));
+      createElement("p.muted", createElement("code", "flowdedup status"),
+        ` lists all ${status.notices.length} notices.`));
 }
 
 /** @param {Error} error */
 function describeFailure(error) {
   const isTimeout = error.cause instanceof DOMException && error.cause.name === "TimeoutError";
   return createElement("p.unknown-health", createBadge("bad", "UNKNOWN"), " ",
-    isTimeout ? `This node has not answered for ${statusTimeoutSeconds} s.` : error.message,
+    isTimeout ? `This node has not answered for ${statusTimeoutSeconds} s.` : renderMessage(error.message),
     " What the page shows may be out of date.",
     otherAddresses.length > 0 && ` Other nodes serve it too: ${otherAddresses.slice(0, 3).join(", ")}.`);
 }

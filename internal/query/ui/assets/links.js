@@ -1,7 +1,7 @@
 /** Describes linked traces by their operations. Each description needs a read of that trace. */
 
 import { createBadge, createCard, createOperation, createTraceLink } from "./components.js";
-import { createElement, createLink } from "./dom.js";
+import { createElement, createLink, renderMessage } from "./dom.js";
 import { formatQuantity, formatTime } from "./format.js";
 import { createIncrementalList } from "./lists.js";
 import { formatRoute } from "./routes.js";
@@ -21,7 +21,7 @@ function appendDescription(element, trace, describeTrace) {
     await new Promise(requestAnimationFrame);
     if (!element.isConnected) return;
     const children = await fetchSpanRows(trace.trace_id, trace.window_start, trace.group)
-      .then(describeTrace, (error) => [createElement("span.muted", error.message)]);
+      .then(describeTrace, (error) => [createElement("span.muted", renderMessage(error.message))]);
     element.append(createElement("span.description", children));
   });
   return element;

@@ -1,6 +1,6 @@
 /** Parts of a view that load, fail and refresh independently of each other. */
 
-import { createButton, createElement, setAttributes } from "./dom.js";
+import { createButton, createElement, renderMessage, setAttributes } from "./dom.js";
 
 /** @import {Child} from "./dom.js" */
 
@@ -46,7 +46,8 @@ export function renderAsynchronously(render, refreshSeconds) {
   const container = createElement("div.loading");
   /** @param {Error} error */
   const createError = (error) => createElement("p.notice.bad",
-    setAttributes(createElement("span", error.message), { role: "alert" }), createButton("Retry", updateContent));
+    setAttributes(createElement("span", renderMessage(error.message)), { role: "alert" }),
+    createButton("Retry", updateContent));
   async function updateContent() {
     const content = createElement("div", await render(updateContent).catch(createError));
     container.classList.remove("loading");

@@ -56,7 +56,9 @@ async function showView() {
 const searchForm = document.forms[0];
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  navigateTo(formatRoute("trace", { id: String(new FormData(searchForm).get("id")).trim() }));
+  const text = String(new FormData(searchForm).get("id")).trim();
+  const isShortFingerprint = /^[0-9a-f]{8,31}$/i.test(text);
+  navigateTo(isShortFingerprint ? formatRoute("flow", { fingerprint: text }) : formatRoute("trace", { id: text }));
 });
 for (const link of document.querySelectorAll("a")) {
   link.addEventListener("click", () => link.hash === location.hash && navigateTo(link.hash));

@@ -17,6 +17,15 @@ export function navigateTo(route) {
   else location.hash = route;
 }
 
+/**
+ * Adds a parameter that view has resolved by default to its URL, so that Back and a shared link show the same data.
+ * @param {string} view @param {Query} query The view's parameters with that one.
+ */
+export function completeRoute(view, query) {
+  const isCurrent = location.hash.split("?")[0] === formatRoute(view);
+  if (isCurrent) history.replaceState(history.state, "", formatRoute(view, query));
+}
+
 /** @template Value @param {string} name @param {Value} fallback @returns {Value} */
 export const getHistoryValue = (name, fallback) => history.state?.[name] ?? fallback;
 

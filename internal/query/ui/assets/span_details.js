@@ -20,6 +20,12 @@ const describeEventTime = (time, spanStart) => (time > 0n && spanStart > 0n
   ? ["after span start", formatSeconds(Number(time - spanStart) / 1e9)]
   : ["time", formatTimestamp(time)]);
 
+/** @param {Row["span"]} span */
+function listDroppedCounts({ droppedLinksCount, droppedEventsCount, droppedAttributesCount }) {
+  const counts = { links: droppedLinksCount, events: droppedEventsCount, attributes: droppedAttributesCount };
+  return Object.entries(counts).filter(([, count]) => count).map(([kind, count]) => [kind, String(count)]);
+}
+
 /** @param {string} traceID @param {Row} row */
 export function createSpanDetails(traceID, row) {
   const { span, service, resource, start, duration } = row;
@@ -35,6 +41,7 @@ export function createSpanDetails(traceID, row) {
         : ["duration", `${formatSeconds(duration)}, ${formatSeconds(computeSelfSeconds(row))} outside children`],
       ["status", `${statusNames[span.status?.code ?? 0] ?? span.status?.code} ${span.status?.message ?? ""}`],
     ]),
+    createEntryList("Dropped by the SDK", listDroppedCounts(span)),
     createEntryList("Attributes", listEntries(span.attributes)),
     (span.events ?? []).map((event) => createEntryList("Event", [
       ["name", event.name ?? ""],

@@ -2,7 +2,7 @@
 
 import { createFlowBadges, createFlowLink, createPercentile } from "./components.js";
 import { createButton, createElement, setAttributes } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatFirstSeen } from "./format.js";
 
 /** @import {Child} from "./dom.js" */
 /** @import {Flow} from "./types.js" */
@@ -58,7 +58,7 @@ export const flowFigureColumns = [
   { title: "Errors", isNumber: true, render: (flow) => formatCount(flow.error_count) },
   { title: "p50", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p50") },
   { title: "p99", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p99") },
-  { title: "First seen (UTC)", isNumber: true, render: (flow) => formatTime(flow.first_seen) },
+  { title: "First seen (UTC)", isNumber: true, render: formatFirstSeen },
 ];
 
 /** @param {Flow[]} flows @param {string} emptyText */

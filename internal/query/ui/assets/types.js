@@ -12,7 +12,8 @@
  *   external_parent: boolean, may_be_partial: boolean, duration_threshold_seconds: number}} Flow
  * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
  *   further_windows: {trace_id: string, window_start: string}[]}} FlowRecord
- * @typedef {{first_seen: string, last_seen: string, bucket_count: number, buckets: Flow[]}} FlowHistory
+ * @typedef {{fingerprint: string, first_seen: string, first_arrival: string | null, last_seen: string,
+ *   bucket_count: number, buckets: Flow[], unsealed_buckets: string[]}} FlowHistory
  * @typedef {Flow & {percentile: number, ratio: number, duration: Histogram, baseline_duration: Histogram}} ShiftedFlow
  * @typedef {{kind: string, description: string, flow_count: number, trace_count: number, fingerprints: string[]}} Cause
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
@@ -22,7 +23,7 @@
  * @typedef {{change: "unchanged" | "added" | "removed" | "changed", depth: number, service: string, name: string,
  *   tags: string[], previous_tags: string[], duration_seconds: number | null,
  *   previous_duration_seconds: number | null}} SpanDifference
- * @typedef {{nearest: Flow | null, spans: SpanDifference[], truncated: boolean}} Difference
+ * @typedef {{flow: Flow, nearest: Flow | null, spans: SpanDifference[], truncated: boolean}} Difference
  * @typedef {{window_start: string, status: string, summary: string, fingerprint?: string,
  *   has_late_spans: boolean, records: Flow[], may_have_more_records: boolean}} TraceWindow
  * @typedef {{trace_id: string, status: string, summary: string, windows: TraceWindow[]}} Explanation
@@ -36,8 +37,9 @@
  * @typedef {{node: string, health: "ok" | "degraded" | "delayed" | "unavailable", summary: string,
  *   problems: Problem[], notices: Problem[], limited_services?: string[], nodes: ClusterNode[]}} Status
  * @typedef {{service: string, count: number, error_count: number, lateness: Histogram, max_lateness_seconds: number,
- *   window_for_p99: string, window_for_all: string, beyond_lookback: boolean, sample_trace_ids: string[]}} LateSpans
- * @typedef {{from: string, window: string, services: LateSpans[]}} LateReport
+ *   window_for_p99: string, window_for_all: string, beyond_lookback: boolean, sample_trace_ids: string[],
+ *   stored_trace_ids?: string[]}} LateSpans
+ * @typedef {{from: string, window: string, max_window: string, services: LateSpans[]}} LateReport
  * @typedef {{name: string, spans_accepted: number, spans_refused: number, records_stored: number, limited: string,
  *   remedy?: string, mode: string, spans_per_second?: number}} Service
  * @typedef {{from: string, services: Service[], missing_nodes: string[]}} ServiceList
@@ -48,7 +50,7 @@
  * @typedef {{flow_count: number, names: string[], suggested_rule: NameRule}} ConnectionSetup
  * @typedef {{flow_count: number, sampled: boolean, services: (Cardinality & {service: string})[],
  *   names: (Cardinality & {service: string, template: string, suggested_rule: NameRule})[],
- *   tag_keys: (Cardinality & {key: string})[], repetition: Repetition,
+ *   tag_keys: (Cardinality & {key: string})[], suggested_tag_keys: string[] | null, repetition: Repetition,
  *   connection_setup: ConnectionSetup | null}} CardinalityReport
  */
 
@@ -59,7 +61,8 @@
  * @typedef {{traceId?: string, spanId?: string, attributes?: Attribute[]}} Link
  * @typedef {{spanId: string, parentSpanId?: string, name?: string, kind?: number, startTimeUnixNano?: string,
  *   endTimeUnixNano?: string, attributes?: Attribute[], status?: {code?: number, message?: string},
- *   events?: {name?: string, timeUnixNano?: string, attributes?: Attribute[]}[], links?: Link[]}} Span
+ *   events?: {name?: string, timeUnixNano?: string, attributes?: Attribute[]}[], links?: Link[],
+ *   droppedAttributesCount?: number, droppedEventsCount?: number, droppedLinksCount?: number}} Span
  * @typedef {{resourceSpans: {resource?: {attributes?: Attribute[]}, scopeSpans: {spans: Span[]}[]}[]}} TracesData
  */
 

@@ -45,6 +45,20 @@ const containsText = ({ span, service }, text) =>
     .some((candidate) => candidate.toLowerCase().includes(text));
 
 /**
+ * Returns the failing rows, first those without a failing descendant, whose ancestors usually only pass a failure on.
+ * @param {Row[]} rows Each precedes its children.
+ */
+function listErrors(rows) {
+  /** @type {Set<Row>} */
+  const ancestors = new Set();
+  for (const row of rows.toReversed()) {
+    if (row.children.some((child) => child.isError || ancestors.has(child))) ancestors.add(row);
+  }
+  return rows.filter((row) => row.isError)
+    .sort((left, right) => Number(ancestors.has(left)) - Number(ancestors.has(right)));
+}
+
+/**
  * Returns the controls that find spans. Each use selects the next match.
  * @param {Row[]} rows @param {(row: Row) => void} selectRow
  */
@@ -59,10 +73,7 @@ function createToolbar(rows, selectRow) {
       matches.length > 0 ? `${kind}: ${formatCount(index + 1)} of ${formatCount(matches.length)}` : "No match";
     if (matches.length > 0) selectRow(matches[index]);
   }
-  // A failure usually starts in a span without a failing child, and its ancestors only pass it on.
-  const hasFailingChild = (/** @type {Row} */ row) => Number(row.children.some((child) => child.isError));
-  const errors = rows.filter((row) => row.isError).map((row) => ({ row, order: hasFailingChild(row) }))
-    .sort((left, right) => left.order - right.order).map(({ row }) => row);
+  const errors = listErrors(rows);
   const listSlowest = () => rows.map((row) => ({ row, seconds: computeSelfSeconds(row) }))
     .sort((left, right) => right.seconds - left.seconds).map(({ row }) => row);
   const input = /** @type {HTMLInputElement} */ (setAttributes(createElement("input"),

@@ -33,7 +33,7 @@ function createCommand(title, subcommand, values) {
 /** @param {Repetition} repetition */
 const createRepetitionCard = ({ suggested_max_sibling_count: suggestedCount, limits, operations }) =>
   createCard("Loops of different lengths", suggestedCount === 0
-    ? createElement("p.muted", "Too few flows differ only in their numbers of equal siblings to matter.")
+    ? createElement("p.muted", "No flows differ only in their numbers of equal siblings.")
     : [
       createElement("div.columns",
         createElement("div", createTable(operations, "", [
@@ -76,7 +76,10 @@ async function renderReport(bucket) {
     createCard("Span names by service", createTable(report.services, "None.",
       [{ title: "Service", render: ({ service }) => createFilterLink("service", service) }, ...countColumns])),
     createCard("Tag keys", createTable(report.tag_keys, "None.",
-      [{ title: "Key", render: ({ key }) => createFilterLink("tag", key) }, ...countColumns])));
+      [{ title: "Key", render: ({ key }) => createFilterLink("tag", key) }, ...countColumns]),
+      report.suggested_tag_keys !== null &&
+        createCommand("The first key is the largest cause. If its values need not distinguish flows", "config set",
+          { "tag-keys": report.suggested_tag_keys.join(",") })));
 }
 
 /** @param {Record<string, string>} query */

@@ -1,5 +1,5 @@
 import { fetchJSON } from "../api.js";
-import { findRecentStart, tryFetchBuckets } from "../buckets.js";
+import { fetchBuckets, findRecentStart, tryFetchBuckets } from "../buckets.js";
 import { createBadge, createCard, createNotice, createPercentile } from "../components.js";
 import { renderDifference } from "../difference.js";
 import { createElement, createLink } from "../dom.js";
@@ -7,7 +7,7 @@ import { createFilterForm } from "../filters.js";
 import { formatCompact, formatCount, formatQuantity, formatTime } from "../format.js";
 import { createIncrementalList, renderGrowingList } from "../lists.js";
 import { renderAsynchronously } from "../loading.js";
-import { formatRoute } from "../routes.js";
+import { completeRoute, formatRoute } from "../routes.js";
 import { completeServiceName, serviceField } from "../service_filter.js";
 import { createDetailsColumn, createRootColumn, createTable, flowFigureColumns } from "../tables.js";
 
@@ -63,14 +63,11 @@ function describeRanges(changes, query) {
     !changes.final && " Some of these buckets are not sealed, so the result can still change.");
 }
 
-/** Each new flow names its own cause, so only the causes that several share are listed. @param {Cause[]} causes */
-function createCauseCard(causes) {
-  const shared = causes.filter((cause) => cause.flow_count > 1);
-  return shared.length > 0 && createCard("Causes that new flows share",
-    createTable(shared.slice(0, maxCauseCount), "", causeColumns),
-    shared.length > maxCauseCount && createElement("p.muted",
-      `The rows below name ${formatQuantity(shared.length - maxCauseCount, "smaller cause")}.`));
-}
+/** @param {Cause[]} causes */
+const createCauseCard = (causes) => causes.length > 0 && createCard("Causes of the new flows",
+  createTable(causes.slice(0, maxCauseCount), "", causeColumns),
+  causes.length > maxCauseCount && createElement("p.muted",
+    `The rows below name ${formatQuantity(causes.length - maxCauseCount, "further cause")}.`));
 
 /** Keeps one cause from filling the first screen. @param {Flow[]} flows @param {Map<string, string>} causes */
 function moveRepeatedCausesLast(flows, causes) {
@@ -108,7 +105,10 @@ function createListCards(changes, createMoreButton) {
 /** @param {Record<string, string>} query */
 export async function renderChanges(query) {
   const buckets = !query.from && await tryFetchBuckets();
-  if (buckets) query.from = findRecentStart(buckets);
+  if (buckets) {
+    query.from = findRecentStart(buckets);
+    completeRoute("changes", query);
+  }
   return [
     createElement("h1", "Changes"),
     createFilterForm("changes", query, [
@@ -119,6 +119,10 @@ export async function renderChanges(query) {
       serviceField,
     ]),
     renderGrowingList("changes", firstRowCount, async (limit, createMoreButton) => {
+      if (!query.from) { // The buckets could not be read, and the API's default range is shorter.
+        location.replace(formatRoute("changes", { ...query, from: findRecentStart(await fetchBuckets()) }));
+        return createElement("div.loading");
+      }
       /** @type {Changes} */
       const changes = await fetchJSON(["changes"], { ...query, limit: Math.min(limit, maxRowCount) });
       const matchCount =

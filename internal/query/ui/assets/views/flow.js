@@ -4,10 +4,11 @@ import { chartBucketCount, createBucketChart, createHistogramChart } from "../ch
 import { createCard, createFlowBadges, createLateWarning, createTraceLink, formatFlowRoute } from "../components.js";
 import { renderDifference } from "../difference.js";
 import { createElement } from "../dom.js";
-import { formatCount, formatPercentile, formatQuantity, formatSeconds, formatTime } from "../format.js";
+import { formatCount, formatFirstSeen, formatPercentile, formatQuantity, formatSeconds, formatTime } from "../format.js";
 import { createLinkedTraceCard } from "../links.js";
 import { createIncrementalList } from "../lists.js";
 import { renderAsynchronously } from "../loading.js";
+import { completeRoute } from "../routes.js";
 import { createWaterfall } from "../waterfall.js";
 
 /** @import {ColumnData} from "../charts.js" */
@@ -55,17 +56,23 @@ const createUnresolvedCard = (ids) => ids.length > 0 && createCard("Link targets
   createIncrementalList("unresolved", ids, 20, (id) => createElement("div", createTraceLink(id))).element);
 
 /** @param {Record<string, string>} query */
-export async function renderFlow({ fingerprint, bucket }) {
-  bucket ??= /** @type {FlowHistory} */ (await fetchJSON(["flows", fingerprint], { limit: 1 })).last_seen;
+export async function renderFlow(query) {
+  const to = query.bucket && new Date(Date.parse(query.bucket) + 1).toJSON();
+  /** @type {FlowHistory} */
+  const history = await fetchJSON(["flows", query.fingerprint], { to, limit: 1 });
+  const [fingerprint, bucket] = [history.fingerprint, query.bucket ?? history.last_seen];
+  completeRoute("flow", { fingerprint, bucket });
   /** @type {FlowRecord} */
   const record = await fetchJSON(["buckets", bucket, "flows", fingerprint]);
+  const countSuffix = history.unsealed_buckets.includes(record.bucket) ? " so far" : "";
   return [
     createElement("div",
       createElement("h1", createElement("bdi.muted", record.root_service), " ", createElement("bdi", record.root_name),
         " ", createFlowBadges(record)),
       createElement("p.muted", `Bucket ${formatTime(record.bucket)} UTC · `,
-        `traces: ${formatCount(record.occurrence_count)} · with errors: ${formatCount(record.error_count)} · `,
-        `first seen ${formatTime(record.first_seen)} · `, createElement("code", fingerprint)),
+        `traces${countSuffix}: ${formatCount(record.occurrence_count)} · `,
+        `with errors: ${formatCount(record.error_count)} · first seen ${formatFirstSeen(history)} · `,
+        createElement("code", fingerprint)),
       renderAsynchronously(() => renderLateWarning(record))),
     renderAsynchronously(() => renderHistory(record)),
     createCard("Difference from the nearest known flow", renderAsynchronously(() => renderDifference(fingerprint))),

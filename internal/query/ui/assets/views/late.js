@@ -19,9 +19,23 @@ const firstRowCount = 50;
 /** Lateness is capped at the lookback. @param {LateSpans} late @param {string} text */
 const markLowerBound = (late, text) => (late.beyond_lookback ? `≥ ${text}` : text);
 
-/** @param {LateSpans} late */
-const formatP99Window = (late) =>
-  (late.window_for_p99 === late.window_for_all ? markLowerBound(late, late.window_for_p99) : late.window_for_p99);
+/** @param {string} duration A whole number of seconds in Go's notation, such as 4m48s. */
+const parseSeconds = (duration) => [...duration.matchAll(/(\d+)([hms])/g)]
+  .reduce((sum, [, count, unit]) => sum + Number(count) * 60 ** "smh".indexOf(unit), 0);
+
+/** @param {string} window @param {LateReport} report */
+const exceedsMaxWindow = (window, report) => parseSeconds(window) > parseSeconds(report.max_window);
+
+/** @param {string} window @param {LateSpans} late @param {LateReport} report */
+function formatWindow(window, late, report) {
+  if (exceedsMaxWindow(window, report)) return "none";
+  return window === late.window_for_all ? markLowerBound(late, window) : window;
+}
+
+/** A repeat is forgotten after the lookback, so only a stored trace has a link. @param {LateSpans} late */
+const createSample = ({ stored_trace_ids: storedIDs, sample_trace_ids: ids }) => (storedIDs
+  ? createTraceLink(storedIDs[0])
+  : [createElement("code.muted", ids[0]), createElement("span.muted.small", " not stored")]);
 
 /** @param {string} time In RFC 3339, with any offset. */
 const formatQueryTime = (time) => formatTime(new Date(time).toJSON() ?? time);
@@ -29,17 +43,17 @@ const formatQueryTime = (time) => formatTime(new Date(time).toJSON() ?? time);
 /** @param {number} count */
 const createErrorCount = (count) => createElement(count > 0 ? "b.bad" : "span", formatCount(count));
 
-/** @type {Column<LateSpans>[]} */
-const columns = [
+/** @param {LateReport} report @returns {Column<LateSpans>[]} */
+const listColumns = (report) => [
   { title: "Service", render: (late) => createClippedText(late.service) },
-  { title: "Sample trace", render: (late) => late.sample_trace_ids.slice(0, 1).map(createTraceLink) },
+  { title: "Sample trace", render: createSample },
   { title: "Late spans", isNumber: true, render: (late) => formatCount(late.count) },
   { title: "With errors", isNumber: true, render: (late) => createErrorCount(late.error_count) },
   { title: "Late by p50", isNumber: true, render: (late) => createPercentile(late.lateness, "p50") },
   { title: "p99", isNumber: true, render: (late) => createPercentile(late.lateness, "p99") },
   { title: "Max.", isNumber: true, render: (late) => markLowerBound(late, formatSeconds(late.max_lateness_seconds)) },
-  { title: "Window for 99%", isNumber: true, render: formatP99Window },
-  { title: "Window for all", isNumber: true, render: (late) => markLowerBound(late, late.window_for_all) },
+  { title: "Window for 99%", isNumber: true, render: (late) => formatWindow(late.window_for_p99, late, report) },
+  { title: "Window for all", isNumber: true, render: (late) => formatWindow(late.window_for_all, late, report) },
 ];
 
 /** @param {Record<string, string>} query @param {LateReport} report */
@@ -77,7 +91,11 @@ export async function renderLateSpans(query) {
       return createCard(`Services that miss the ${report.window} window: ${formatCount(services.length)}`,
         createElement("p.muted", describeRange(query, report),
           " Late spans are not stored, and their errors are missing from the counts of flows."),
-        createTable(services.slice(0, limit), "None.", columns), createMoreButton(services.length - limit));
+        createTable(services.slice(0, limit), "None.", listColumns(report)),
+        services.some((late) => exceedsMaxWindow(late.window_for_all, report)) && createElement("p.muted",
+          `“none”: a window can be at most ${report.max_window}. `,
+          "Shorten that service's export delay, or let its long work start a linked trace."),
+        createMoreButton(services.length - limit));
     }),
   ];
 }

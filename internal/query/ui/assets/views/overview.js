@@ -73,6 +73,7 @@ async function renderNewFlows() {
     changes.new_count > 0 && changes.baseline_from === changes.baseline_to &&
       createElement("p.muted", "This is the cluster's first bucket, so every flow is new."),
     createFlowTable(changes.new, "None."),
+    changes.new_count > 0 && !changes.final && createElement("p.muted", "Counts grow until their bucket is sealed."),
     createElement("p", createLink(formatRoute("changes", { from }),
       `All changes (${formatQuantity(changes.new_count, "new flow")}), with causes and shifts in duration`)));
 }

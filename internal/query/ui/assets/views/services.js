@@ -1,6 +1,6 @@
 import { fetchJSON } from "../api.js";
 import { createBadge, createCard, createClippedText, createNotice } from "../components.js";
-import { createElement, createLink } from "../dom.js";
+import { createElement, createLink, renderMessage } from "../dom.js";
 import { createFilterForm } from "../filters.js";
 import { formatCount, formatQuantity, formatTime } from "../format.js";
 import { renderGrowingList } from "../lists.js";
@@ -18,7 +18,8 @@ const refreshSeconds = 5;
 const describeLimit = ({ limited, remedy, mode, spans_per_second: rate }) => [
   limited && createBadge("bad", "limited"),
   rate === undefined ? mode : `${formatCount(rate)} spans/s`,
-  limited && createElement("div.wrapped.small", `Reason: ${limited}. `, createElement("span.muted", remedy)),
+  limited &&
+    createElement("div.wrapped.small", `Reason: ${limited}. `, createElement("span.muted", renderMessage(remedy ?? ""))),
 ];
 
 /** @type {Column<Service>[]} */

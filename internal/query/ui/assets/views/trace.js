@@ -40,7 +40,10 @@ const createOwnFlowTable = ({ bucket, fingerprint }) => renderAsynchronously(asy
   const to = new Date(Date.parse(bucket) + 1).toISOString();
   /** @type {FlowHistory} */
   const history = await fetchJSON(["flows", fingerprint], { from: bucket, to });
-  return createFlowTable(history.buckets, "The bucket is no longer retained.");
+  const flows = history.buckets.map((flow) => ({ ...flow, first_arrival: history.first_arrival }));
+  return createElement("div", createFlowTable(flows, "The bucket is no longer retained."),
+    history.unsealed_buckets.length > 0 &&
+      createElement("p.muted", "The bucket is not sealed, so these counts still grow."));
 }, refreshSeconds);
 
 /** @param {string} id @param {TraceWindow} traceWindow @param {string} [spanID] */
@@ -81,7 +84,9 @@ export async function renderTrace(query) {
     createElement("h1", `Trace ${id}`),
     query.from_id && createElement("p", createLink(formatRoute("trace", { id: query.from_id, span: query.from_span }),
       "← The span that links here, in trace ", createElement("code", query.from_id))),
-    explanation.windows.length === 0 && createCard("Not found", createOutcome(explanation)),
+    explanation.windows.length === 0 && createCard("Not found", createOutcome(explanation),
+      createElement("p.muted", "If this is a fingerprint, ",
+        createLink(formatRoute("flow", { fingerprint: id }), "open its flow"), ".")),
     ...explanation.windows.map((traceWindow) => createWindowSection(id, traceWindow, query.span)),
   ];
 }
