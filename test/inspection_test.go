@@ -89,7 +89,7 @@ func TestReadAPIAndInspectionCommands(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{})
 	node := cluster.Nodes[1]
 	origin := api.FormatTime(getAPI[api.BucketList](t, node, "/api/v1/buckets").Buckets[0].Start)
-	require.JSONEq(t, `{"from":"`+origin+`","window":"2s","late":[],"services":[]}`,
+	require.JSONEq(t, `{"from":"`+origin+`","window":"2s","max_window":"1m0s","late":[],"services":[]}`,
 		string(getAPI[json.RawMessage](t, node, "/api/v1/late")))
 	bucket := sendShopTraffic(cluster)
 	bucketPath := "/api/v1/buckets/" + api.FormatTime(bucket.Start)

@@ -37,12 +37,12 @@ test("Retry in Changes reads the original range", () => runOnPage(async (page) =
   assert.notEqual(await page.getByLabel("From (UTC)").inputValue(), "");
 }, {}, { allowsFailedRequests: true }));
 
-test("a command in a notice is code", () => runOnPage(async (page) => {
+test("a notice has neither backticks nor brackets", () => runOnPage(async (page) => {
   const status = await fetchAPI("status");
-  status.problems = [{ description: "A node is down.", remedy: "Run `flowdedup status` again." }];
+  status.problems = [{ description: 'Nodes ["a" "b"] are down.', remedy: "Run `flowdedup status` again." }];
   await page.route("**/api/v1/status", (route) => route.fulfill({ json: status }));
   const notice = page.locator("aside .notice");
-  assert.equal(await notice.textContent(), "A node is down. Run flowdedup status again.");
+  assert.equal(await notice.textContent(), "Nodes a, b are down. Run flowdedup status again.");
   assert.equal(await notice.locator("code").textContent(), "flowdedup status");
 }));
 

@@ -33,9 +33,16 @@ export function createLink(href, ...children) {
   return setAttributes(createElement("a", children), { href });
 }
 
-/** Returns a message of the API, in which backticks enclose commands. @param {string} text @returns {Child[]} */
-export const renderMessage = (text) =>
-  text.split(/`([^`]*)`/).map((part, index) => (index % 2 === 1 ? createElement("code", part) : part));
+/** A list of names as Go prints it, such as ["node-1" "node-2"]. */
+const listPattern = /\["([^"\\]*(?:" "[^"\\]*)*)"\]/g;
+
+/**
+ * Returns a message of the API, which is written for a terminal: backticks enclose commands, and brackets lists.
+ * @param {string} text @returns {Child[]}
+ */
+export const renderMessage = (text) => text.split(/`([^`]*)`/).map((part, index) => (index % 2 === 1
+  ? createElement("code", part)
+  : part.replace(listPattern, (_, names) => names.replaceAll('" "', ", "))));
 
 /** @param {string} text @param {() => void} handleClick */
 export function createButton(text, handleClick) {
