@@ -44,7 +44,7 @@ func (r *reader) addBandAliases(ctx context.Context, aliases bandAliases, key re
 	unbanded := *rules
 	unbanded.DurationThresholds = nil
 	base := new(fingerprint.Hasher).Compute(spans, &unbanded).Fingerprint
-	alias := getFingerprintPrefix(registry.RecordKey{Fingerprint: base})
+	alias := base.GetLeadingBits()
 	aliases[base], aliases[key.Fingerprint] = alias, alias
 	for _, other := range r.state.Identity {
 		for _, threshold := range other.DurationThresholds {

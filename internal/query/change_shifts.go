@@ -38,9 +38,9 @@ type shift struct {
 	ratio      float64
 }
 
-// listComparedBuckets returns the starts of the buckets from which the durations of times come, and the number of
-// their records.
-func listComparedBuckets(summary *storeSummary, times model.TimeRange) (starts []model.Time, recordCount int) {
+// listComparedBuckets returns the starts of the buckets from which the durations of times come.
+func listComparedBuckets(summary *storeSummary, times model.TimeRange) (starts []model.Time) {
+	recordCount := 0
 	for _, start := range slices.Backward(slices.Sorted(maps.Keys(summary.buckets))) {
 		totals := summary.buckets[start].Totals
 		count := int(totals.CompleteCount + totals.IncompleteCount)
@@ -48,7 +48,7 @@ func listComparedBuckets(summary *storeSummary, times model.TimeRange) (starts [
 			starts, recordCount = append(starts, start), recordCount+count
 		}
 	}
-	return starts, recordCount
+	return starts
 }
 
 // findShifts returns the selected page of the flows whose durations differ between two ranges, and their total
@@ -61,31 +61,16 @@ func (r *reader) findShifts(
 	if err != nil {
 		return nil, 0, err
 	}
-	currentStarts, recordCount := listComparedBuckets(summary, current)
-	baselineStarts, _ := listComparedBuckets(summary, baseline)
+	currentStarts, baselineStarts := listComparedBuckets(summary, current), listComparedBuckets(summary, baseline)
 	if len(currentStarts) == 0 || len(baselineStarts) == 0 {
 		return []api.ShiftedFlow{}, 0, nil
 	}
-	defer r.freeMemory(collectedUnitSize)
-	if err := r.retainMemory(ctx, collectedUnitSize); err != nil {
+	collector := &durationCollector{starts: slices.Concat(currentStarts, baselineStarts), currentCount: len(currentStarts)}
+	if err := r.fillCollector(ctx, collector, &selection.labels); err != nil {
 		return nil, 0, err
 	}
-	// The scans read several shards at a time only with the spare memory that this leaves.
-	spareUnits := min(recordCount*typicalComparisonSize/collectedUnitSize, maxSpareUnits)
-	spareSize := collectedUnitSize * r.account.ReserveSpare(collectedUnitSize, spareUnits)
-	defer r.account.Release(int64(spareSize))
-	scanBuckets := r.newDurationScan(ctx, &selection.labels, currentStarts, baselineStarts)
-	shifts := topList[shift]{limit: selection.offset + selection.limit, compare: compareShifts}
-	err = visitComparisons(collectedUnitSize+spareSize, scanBuckets, func(comparison *durationComparison) error {
-		found, isShifted := comparison.findShift()
-		if !isShifted {
-			return nil
-		}
-		oldLength := len(shifts.items)
-		err := shifts.addItem(ctx, &r.requestMemory, found)
-		return cmp.Or(err, r.retainMemory(ctx, (len(shifts.items)-oldLength)*recordMemory))
-	})
-	if err != nil {
+	shifts := &topList[shift]{limit: selection.offset + selection.limit, compare: compareShifts}
+	if err := r.addShifts(ctx, shifts, collector); err != nil {
 		return nil, 0, err
 	}
 	page := skipPrefix(shifts.listItems(), selection.offset)
@@ -105,34 +90,49 @@ func (r *reader) findShifts(
 	return shifted, shifts.count, err
 }
 
-// newDurationScan returns the scan of visitComparisons for the buckets of two ranges.
-func (r *reader) newDurationScan(
-	ctx context.Context, labels *shape.Filter, currentStarts, baselineStarts []model.Time,
-) func(*durationCollector) error {
-	starts := slices.Concat(currentStarts, baselineStarts)
-	hasBands := slices.ContainsFunc(starts, func(start model.Time) bool {
+// fillCollector scans each bucket of collector.
+func (r *reader) fillCollector(ctx context.Context, collector *durationCollector, labels *shape.Filter) error {
+	hasBands := slices.ContainsFunc(collector.starts, func(start model.Time) bool {
 		return len(r.state.Identity.GetRules(start).DurationThresholds) > 0
 	})
 	aliases := bandAliases{}
-	return func(collector *durationCollector) error {
-		for index := 0; index < len(starts); index++ {
-			unaliased, err := r.collectDurations(
-				ctx, collector, labels, aliases, starts[index], index < len(currentStarts), hasBands)
-			for _, key := range unaliased {
-				if _, hasAlias := aliases[key.Fingerprint]; !hasAlias && err == nil {
-					err = r.addBandAliases(ctx, aliases, key)
-				}
-			}
-			if err != nil {
-				return err
-			}
-			if len(unaliased) > 0 { // The new aliases can apply to any record so far.
-				clear(collector.comparisons)
-				collector.size, index = 0, -1
+	for index := 0; index < len(collector.starts); index++ {
+		unaliased, err := r.collectDurations(ctx, collector, labels, aliases, index, hasBands)
+		for _, key := range unaliased {
+			if _, hasAlias := aliases[key.Fingerprint]; !hasAlias && err == nil {
+				err = r.addBandAliases(ctx, aliases, key)
 			}
 		}
-		return nil
+		if err != nil {
+			return err
+		}
+		if len(unaliased) > 0 { // The new aliases can apply to any record so far.
+			collector.entries, index = collector.entries[:0], -1
+		}
 	}
+	return nil
+}
+
+// addShifts adds the flows of collector that have shifted to shifts.
+func (r *reader) addShifts(ctx context.Context, shifts *topList[shift], collector *durationCollector) error {
+	defer r.freeMemory(pageMemory)
+	if err := r.retainMemory(ctx, pageMemory); err != nil {
+		return err
+	}
+	readCounts := func(keys []registry.RecordKey) ([]*registry.Record, error) {
+		defer r.recordProgress()
+		r.handler.config.Gate.YieldToRequests()
+		return r.lookUpRecords(ctx, keys, registry.CountsOnly)
+	}
+	return collector.visitComparisons(readCounts, func(comparison *durationComparison) error {
+		found, isShifted := comparison.findShift()
+		if !isShifted {
+			return nil
+		}
+		oldLength := len(shifts.items)
+		err := shifts.addItem(ctx, &r.requestMemory, found)
+		return cmp.Or(err, r.retainMemory(ctx, (len(shifts.items)-oldLength)*recordMemory))
+	})
 }
 
 // compareShifts puts slower flows first, and then those with more traces.
@@ -156,17 +156,27 @@ func (c *durationComparison) findShift() (found shift, isShifted bool) {
 // percentileEstimate has the confidence interval [low, high] for a percentile of the population.
 type percentileEstimate struct{ low, value, high time.Duration }
 
-// estimatePercentile assumes no distribution: the number of samples below a percentile is binomial. isKnown is false if
-// histogram has too few samples to bound the percentile.
-func estimatePercentile(histogram model.Histogram, percentile int) (estimate percentileEstimate, isKnown bool) {
-	count, quantile := float64(histogram.GetCount()), float64(percentile)/100
+// getRankInterval returns the ranks among sampleCount samples that bound a quantile of the population. It assumes no
+// distribution: the number of samples below a quantile is binomial. isKnown is false if there are too few samples.
+func getRankInterval(sampleCount uint64, quantile float64) (low, high uint64, isKnown bool) {
+	count := float64(sampleCount)
 	margin := confidenceDeviations * math.Sqrt(count*quantile*(1-quantile))
 	lowRank, highRank := math.Floor(count*quantile-margin), math.Ceil(count*quantile+margin)+1
 	if lowRank < 1 || highRank > count {
+		return 0, 0, false
+	}
+	return uint64(lowRank), uint64(highRank), true
+}
+
+// estimatePercentile returns false if histogram has too few samples to bound the percentile.
+func estimatePercentile(histogram model.Histogram, percentile int) (estimate percentileEstimate, isKnown bool) {
+	quantile := float64(percentile) / 100
+	lowRank, highRank, isKnown := getRankInterval(histogram.GetCount(), quantile)
+	if !isKnown {
 		return estimate, false
 	}
-	estimate.low, _ = histogram.GetRankBounds(uint64(lowRank))
-	_, estimate.high = histogram.GetRankBounds(uint64(highRank))
+	estimate.low, _ = histogram.GetRankBounds(lowRank)
+	_, estimate.high = histogram.GetRankBounds(highRank)
 	from, to := getQuantileBounds(histogram, quantile)
 	estimate.value = from + (to-from)/2
 	return estimate, true

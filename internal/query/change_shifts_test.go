@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -55,25 +56,35 @@ func TestShiftsOfTheMedianAndOfTheTailAreFound(t *testing.T) {
 	require.Equal(t, 90, found.percentile)
 }
 
-func TestComparisonsBeyondTheMemoryLimitTakeFurtherPasses(t *testing.T) {
-	const flowCount, maxSize = 1000, 50_000
-	record := &registry.Record{Counts: registry.Counts{TraceCount: 2, Durations: model.Histogram{{Index: 200, Count: 2}}}}
-	passCount, visitedCount := 0, 0
-	scan := func(collector *durationCollector) error {
-		passCount++
-		for _, isCurrent := range []bool{true, true, false} {
-			for flow := range uint64(flowCount) {
-				collector.addRecord(model.MixBits(flow), record, isCurrent)
-				require.LessOrEqual(t, collector.size, maxSize)
-			}
+func TestEachComparedRecordIsReadOnceInBoundedBatches(t *testing.T) {
+	const flowCount = 20_000
+	collector := &durationCollector{starts: []model.Time{30, 20, 10}, currentCount: 2}
+	stored := map[registry.RecordKey]*registry.Record{}
+	for bucketIndex, start := range collector.starts {
+		for flow := range uint64(flowCount) {
+			// Every second flow has too few traces in the baseline.
+			count := uint64(12) + flow%2
+			record := &registry.Record{Counts: registry.Counts{TraceCount: count}}
+			record.Counts.Durations.Add(200, count)
+			record.Key.Bucket = start
+			binary.BigEndian.PutUint64(record.Key.Fingerprint[:], flow)
+			stored[record.Key] = record
+			collector.addRecord(model.MixBits(flow), record, bucketIndex)
 		}
-		return nil
 	}
-	require.NoError(t, visitComparisons(maxSize, scan, func(comparison *durationComparison) error {
+	readCount, visitedCount := 0, 0
+	readCounts := func(keys []registry.RecordKey) (records []*registry.Record, _ error) {
+		require.Less(t, len(keys), comparedBatchSize+len(collector.starts))
+		for _, key := range keys {
+			records, readCount = append(records, stored[key]), readCount+1
+		}
+		return records, nil
+	}
+	require.NoError(t, collector.visitComparisons(readCounts, func(comparison *durationComparison) error {
 		visitedCount++
-		require.Equal(t, []uint64{4, 2}, []uint64{comparison.current.GetCount(), comparison.baseline.GetCount()})
+		require.Equal(t, []uint64{26, 13}, []uint64{comparison.current.GetCount(), comparison.baseline.GetCount()})
+		require.Equal(t, model.Time(30), comparison.shown.Bucket)
 		return nil
 	}))
-	require.Equal(t, flowCount, visitedCount)
-	require.InDelta(t, 8, passCount, 2)
+	require.Equal(t, []int{flowCount / 2, 3 * flowCount / 2}, []int{visitedCount, readCount})
 }

@@ -1,10 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
-	"maps"
+	"iter"
 	"math"
+	"slices"
 	"unsafe"
 
 	"flowdedup/internal/platform/model"
@@ -12,14 +13,14 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// A request for changes holds collectedUnitSize bytes of histograms at once, and more units if the node can spare them.
+// The histograms of a large bucket do not fit in memory. So a request for shifts scans each bucket once for a small
+// index, and then reads the histograms of the flows with enough traces in batches.
+
 const (
-	collectedUnitSize = 16 << 20
-	maxSpareUnits     = 15
-	// typicalComparisonSize allows for about 25 bins in each range. Most flows of a large bucket have few traces.
-	typicalComparisonSize = 1 << 10
+	// comparedBatchSize is the number of records from which a batch takes no further flow.
+	comparedBatchSize = pageMemory / recordMemory
 	// shiftsMemory is the least that findShifts needs.
-	shiftsMemory = collectedUnitSize + 3*pageMemory
+	shiftsMemory = 3 * pageMemory
 )
 
 // durationComparison covers all duration bands of one flow, because a shift moves traces between them.
@@ -30,76 +31,135 @@ type durationComparison struct {
 	shownCount uint64
 }
 
-func (c *durationComparison) getSize() int {
-	return 2*entryMemory + (cap(c.current)+cap(c.baseline))*int(unsafe.Sizeof(model.HistogramBin{}))
-}
-
-// durationCollector holds the comparisons of the flows whose keys are in [firstKey, lastKey]. When those exceed
-// maxSize, it lowers lastKey and leaves the other flows to another pass.
-type durationCollector struct {
-	firstKey, lastKey uint64
-	size, maxSize     int
-	comparisons       map[uint64]*durationComparison
-}
-
-// addRecord must get the records of the current range first.
-func (c *durationCollector) addRecord(key uint64, record *registry.Record, isCurrent bool) {
-	comparison := c.comparisons[key]
-	if comparison == nil {
-		if !isCurrent || key < c.firstKey || key > c.lastKey {
-			return
-		}
-		comparison = new(durationComparison)
-		c.comparisons[key], c.size = comparison, c.size+comparison.getSize()
-	}
-	c.size -= comparison.getSize()
+func (c *durationComparison) addRecord(record *registry.Record, isCurrent bool) {
 	if !isCurrent {
-		comparison.baseline.Merge(record.Counts.Durations)
-	} else if comparison.current.Merge(record.Counts.Durations); record.Counts.TraceCount > comparison.shownCount {
-		comparison.shown, comparison.shownCount = record.Key, record.Counts.TraceCount
+		c.baseline.Merge(record.Counts.Durations)
+		return
 	}
-	for c.size += comparison.getSize(); c.size > c.maxSize && len(c.comparisons) > 1; {
-		c.lastKey -= (c.lastKey-c.firstKey)/4 + 1
-		maps.DeleteFunc(c.comparisons, func(key uint64, other *durationComparison) bool {
-			if key > c.lastKey {
-				c.size -= other.getSize()
-			}
-			return key > c.lastKey
-		})
+	c.current.Merge(record.Counts.Durations)
+	if record.Counts.TraceCount > c.shownCount {
+		c.shown, c.shownCount = record.Key, record.Counts.TraceCount
 	}
 }
 
-// visitComparisons passes the comparison of each flow to visit. scan adds the same records in each call.
-func visitComparisons(maxSize int, scan func(*durationCollector) error, visit func(*durationComparison) error) error {
-	for firstKey := uint64(0); ; {
-		collector := &durationCollector{
-			firstKey: firstKey, lastKey: math.MaxUint64, maxSize: maxSize, comparisons: map[uint64]*durationComparison{},
+// durationEntry is a record in a durationCollector. The records of one durationComparison have equal keys.
+type durationEntry struct {
+	key         uint64
+	fingerprint model.Fingerprint
+	traceCount  uint32
+	// bucketIndex is an index into durationCollector.starts.
+	bucketIndex uint32
+}
+
+// durationCollector is the index of the compared records.
+type durationCollector struct {
+	// starts has the compared buckets. The first currentCount are those of the current range.
+	starts       []model.Time
+	currentCount int
+	entries      []durationEntry
+}
+
+func (c *durationCollector) isCurrent(bucketIndex int) bool { return bucketIndex < c.currentCount }
+
+// addRecord returns the bytes by which c has grown.
+func (c *durationCollector) addRecord(key uint64, record *registry.Record, bucketIndex int) int {
+	oldCapacity := cap(c.entries)
+	c.entries = append(c.entries, durationEntry{
+		key: key, fingerprint: record.Key.Fingerprint,
+		traceCount: uint32(min(record.Counts.TraceCount, math.MaxUint32)), bucketIndex: uint32(bucketIndex),
+	})
+	return (cap(c.entries) - oldCapacity) * int(unsafe.Sizeof(durationEntry{}))
+}
+
+// iterateFlows yields the consecutive entries that have equal keys.
+func iterateFlows(entries []durationEntry) iter.Seq[[]durationEntry] {
+	return func(yield func([]durationEntry) bool) {
+		for start, end := 0, 0; start < len(entries); start = end {
+			for end < len(entries) && entries[end].key == entries[start].key {
+				end++
+			}
+			if !yield(entries[start:end]) {
+				return
+			}
 		}
-		if err := scan(collector); err != nil {
-			return err
+	}
+}
+
+// canShowShift reports whether flow has enough traces in both ranges.
+func (c *durationCollector) canShowShift(flow []durationEntry) bool {
+	var currentCount, baselineCount uint64
+	for _, entry := range flow {
+		if c.isCurrent(int(entry.bucketIndex)) {
+			currentCount += uint64(entry.traceCount)
+		} else {
+			baselineCount += uint64(entry.traceCount)
 		}
-		for _, comparison := range collector.comparisons {
-			if err := visit(comparison); err != nil {
+	}
+	_, _, isKnown := getRankInterval(min(currentCount, baselineCount), 0.5)
+	return isKnown
+}
+
+// countReader returns the record of each of keys, with its counts.
+type countReader func(keys []registry.RecordKey) ([]*registry.Record, error)
+
+// visitComparisons passes the comparison of each flow that can show a shift to visit. It reads each record once.
+func (c *durationCollector) visitComparisons(readCounts countReader, visit func(*durationComparison) error) error {
+	slices.SortFunc(c.entries, func(left, right durationEntry) int {
+		if left.key != right.key {
+			return cmp.Compare(left.key, right.key)
+		}
+		return cmp.Or(cmp.Compare(left.bucketIndex, right.bucketIndex), left.fingerprint.Compare(right.fingerprint))
+	})
+	var batch []durationEntry
+	for flow := range iterateFlows(c.entries) {
+		if c.canShowShift(flow) {
+			batch = append(batch, flow...)
+		}
+		if len(batch) >= comparedBatchSize {
+			if err := c.compareBatch(batch, readCounts, visit); err != nil {
 				return err
 			}
+			batch = batch[:0]
 		}
-		if collector.lastKey == math.MaxUint64 {
-			return nil
-		}
-		firstKey = collector.lastKey + 1
 	}
+	return c.compareBatch(batch, readCounts, visit)
 }
 
-// collectDurations adds the records of the bucket at start that match labels. If hasBands, their key is the hash of
+func (c *durationCollector) compareBatch(
+	batch []durationEntry, readCounts countReader, visit func(*durationComparison) error,
+) error {
+	keys := make([]registry.RecordKey, len(batch))
+	for index, entry := range batch {
+		keys[index] = registry.RecordKey{Bucket: c.starts[entry.bucketIndex], Fingerprint: entry.fingerprint}
+	}
+	records, err := readCounts(keys)
+	if err != nil {
+		return err
+	}
+	for flow := range iterateFlows(batch) {
+		comparison := new(durationComparison)
+		for index, entry := range flow {
+			comparison.addRecord(records[index], c.isCurrent(int(entry.bucketIndex)))
+		}
+		records = records[len(flow):]
+		if err := visit(comparison); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectDurations adds the records of the bucket at bucketIndex that match labels. If hasBands, their key is the hash of
 // their structure or their alias, and otherwise a part of their fingerprint. It returns the records that lack an alias
 // although they need one.
 func (r *reader) collectDurations(
-	ctx context.Context, collector *durationCollector, labels *shape.Filter, aliases bandAliases, start model.Time,
-	isCurrent, hasBands bool,
+	ctx context.Context, collector *durationCollector, labels *shape.Filter, aliases bandAliases, bucketIndex int,
+	hasBands bool,
 ) (unaliased []registry.RecordKey, _ error) {
+	start := collector.starts[bucketIndex]
 	query := registry.RecordQuery{Bucket: start, MinTraceCount: minComparedCount}
-	if !isCurrent {
-		labels = new(shape.Filter) // The collector has only the flows that match.
+	if !collector.isCurrent(bucketIndex) {
+		labels = new(shape.Filter) // A flow without a record in the current range is not compared.
 	}
 	if !hasBands && labels.IsEmpty() {
 		query.Detail = registry.WithoutShape
@@ -108,15 +168,15 @@ func (r *reader) collectDurations(
 		return r.hashRecords(ctx, page, aliases, hasBands)
 	}
 	source := convertPages(r.newRecordSource(query), hashPage)
-	err := scanShards(ctx, r, orderedScan, source, func(hashed hashedRecord) error {
+	err := scanShards(ctx, r, unorderedScan, source, func(hashed hashedRecord) error {
 		if hashed.needsAlias {
 			unaliased = append(unaliased, hashed.record.Key)
 		}
 		isMatch, err := r.matchLabels(ctx, labels, hashed.record.Key, hashed.record.Shape)
-		if isMatch {
-			collector.addRecord(hashed.key, hashed.record, isCurrent)
+		if !isMatch {
+			return err
 		}
-		return err
+		return r.retainMemory(ctx, collector.addRecord(hashed.key, hashed.record, bucketIndex))
 	})
 	if err != nil {
 		return nil, err
@@ -143,7 +203,7 @@ func (r *reader) hashRecords(
 		if record.Counts.TraceCount < minComparedCount || !record.IsAnnounced() {
 			continue
 		}
-		key := getFingerprintPrefix(record.Key)
+		key := record.Key.Fingerprint.GetLeadingBits() // Consecutive keys are then adjacent in their shard.
 		if alias, hasAlias := aliases[record.Key.Fingerprint]; hasAlias {
 			key = alias
 		} else if hasBands {
@@ -165,8 +225,4 @@ func (r *reader) hashRecords(
 		result := &hashed[truncatedIndexes[index]]
 		result.key, result.needsAlias = hasher.HashStructure(whole), isPart
 	})
-}
-
-func getFingerprintPrefix(key registry.RecordKey) uint64 {
-	return binary.LittleEndian.Uint64(key.Fingerprint[:])
 }
