@@ -5,9 +5,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// A block that a writer has repeated on its standby stays in both streams if one is sealed before the cancellation. The
-// copies have equal runs and arrivals. A writer acknowledges equal runs of one arrival on only one stream (see
-// stream.recentCommits), so the stream with the most of them has every acknowledged delivery.
+// A block that a writer has repeated on its standby stays in both streams if one is sealed before the cancellation. Its
+// sequence number gives each request the same ordinal in both.
 
 // markRepeatedRuns sets isRepeated in those of runs, a result of sortRuns, that repeat a run of another stream.
 func markRepeatedRuns(input *epochInput, runs []indexedRun) {
@@ -51,24 +50,26 @@ func markRepeatsOfArrival(input *epochInput, runs []indexedRun, writerIndexes []
 			sliceCounts[writerIndexes[entry.slice]]++
 		}
 	}
-	type runKey struct {
-		slice   int
-		content string
+	type requestKey struct {
+		writerIndex int
+		ordinal     uint32
 	}
-	streamCounts, writerCounts := map[runKey]int{}, map[runKey]int{}
+	firstSlices, equalRuns := map[requestKey]uint32{}, equalRunCounter{}
 	for index := range runs {
 		entry := &runs[index]
-		if sliceCounts[writerIndexes[entry.slice]] == 1 {
+		writerIndex := writerIndexes[entry.slice]
+		if sliceCounts[writerIndex] == 1 {
 			continue
 		}
-		section := summary.Section{Runs: input.slices[entry.slice].Runs, Layout: summary.GetLayout(input.rules)}
-		run := summary.Run(section.AppendUnsharedRun(nil, int(entry.offset)))
-		run.SetRequest(0, 0)
-		streamKey := runKey{int(entry.slice), string(run)}
-		writerKey := runKey{writerIndexes[entry.slice], streamKey.content}
-		streamCounts[streamKey]++
-		if entry.isRepeated = streamCounts[streamKey] <= writerCounts[writerKey]; !entry.isRepeated {
-			writerCounts[writerKey]++
+		run := summary.Run(input.slices[entry.slice].Runs[entry.offset:])
+		if !run.IsSequenced() {
+			entry.isRepeated = equalRuns.addRun(input, entry, writerIndex)
+			continue
 		}
+		key := requestKey{writerIndex, run.GetOrdinal()}
+		if _, isKnown := firstSlices[key]; !isKnown {
+			firstSlices[key] = entry.slice
+		}
+		entry.isRepeated = firstSlices[key] != entry.slice
 	}
 }

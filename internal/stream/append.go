@@ -162,7 +162,7 @@ func (q *appendQueue) addRecord(
 	}
 	record := epochlog.Record{Compression: payload.Compression, Payload: payload.Data}
 	size := int64(len(record.Payload) + len(batch.Runs))
-	group := q.getOpenGroup(rules, size)
+	group := q.getOpenGroup(state, rules, size)
 	record.ArrivalOffset = int(arrival - state.Settings.GetEpochStart(q.epoch))
 	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch, payload.Dictionary)
 	group.recordsSize = len(group.block)
@@ -181,7 +181,7 @@ func (q *appendQueue) isFull() bool {
 }
 
 // getOpenGroup returns the last group if size more bytes fit in it, otherwise a new one.
-func (q *appendQueue) getOpenGroup(rules model.EpochRules, size int64) *commitGroup {
+func (q *appendQueue) getOpenGroup(state *metadata.State, rules model.EpochRules, size int64) *commitGroup {
 	if len(q.groups) > 0 {
 		last := q.groups[len(q.groups)-1]
 		if last.epoch == q.epoch && last.rules.GetVersion() == rules.GetVersion() && last.size+size <= maxGroupSize {
@@ -190,7 +190,8 @@ func (q *appendQueue) getOpenGroup(rules model.EpochRules, size int64) *commitGr
 		last.hasSuccessor = true
 	}
 	group := &commitGroup{epoch: q.epoch, rules: rules, createdAt: time.Now()}
-	group.block = bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize))[:0]
+	group.block = newBlock(state, bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize)), uint32(q.epochRecords))
+	group.summary = epochlog.NewBlockSummary(group.block)
 	group.summary.ReserveRuns(q.lastRunsSize)
 	outcome, finish := context.WithCancelCause(context.Background())
 	timeout := time.AfterFunc(appendTimeout, func() { finish(errAppendTimeout) })

@@ -22,11 +22,7 @@ const (
 	standbyUseTime = 10 * time.Second
 )
 
-var (
-	errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
-	// errHedgeExcluded means that recentCommits allows no other stream.
-	errHedgeExcluded = errors.New("the follower failed, and its stream has equal spans with the same arrival time")
-)
+var errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
 
 // hedgePolicy decides when a block is repeated, and which stream gets it first (journal/failover.md).
 type hedgePolicy struct {
@@ -107,16 +103,6 @@ func (c *committer) chooseStream(group *commitGroup, attempts []*attempt) (best 
 		}
 	}
 	return best
-}
-
-// hasOnlyAttemptFailed reports whether recentCommits confines group to the stream of its first attempt, and that has
-// stopped or timed out. The timeout bounds the delay of the groups that follow.
-func (c *committer) hasOnlyAttemptFailed(group *commitGroup, attempts []*attempt) bool {
-	if len(attempts) == 0 || c.recent.allowsStream(group, nil) {
-		return false
-	}
-	timeout := maxHedgeDelay + c.hedging.getDelay(len(group.block))
-	return attempts[0].stream.checkRunning() != nil || time.Since(attempts[0].startTime) >= timeout
 }
 
 // checkStreams returns an error if the group must not wait for a stream. One that was never sent can still

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/testkit/simhost"
-	"flowdedup/test/knownissues"
 )
 
 func (n *testNode) delaySyncs(delay time.Duration) {
@@ -100,9 +100,14 @@ func (c *testCluster) startConsecutiveCommits(secondID model.TraceID) stream.Com
 	return waiters[1]
 }
 
-func TestEqualRequestsOfOneArrivalAreCommittedOnOneStream(t *testing.T) {
+func (c *testCluster) setFormatVersion(version model.FormatVersion) {
+	c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = version })
+}
+
+func TestEqualRequestsOfOneArrivalAreCommittedOnOneStreamAtFormatVersion5(t *testing.T) {
 	for secondID, isHedgeExpected := range map[model.TraceID]bool{{1}: false, {2}: true} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			c.setFormatVersion(model.FormatVersion5)
 			_, err := c.startConsecutiveCommits(secondID)(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, isHedgeExpected, !c.writer.service.GetStatus().HasStandby)
@@ -110,8 +115,9 @@ func TestEqualRequestsOfOneArrivalAreCommittedOnOneStream(t *testing.T) {
 	}
 }
 
-func TestEqualRequestOfOneArrivalFailsWithItsStream(t *testing.T) {
+func TestEqualRequestOfOneArrivalFailsWithItsStreamAtFormatVersion5(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFormatVersion(model.FormatVersion5)
 		waitForCommit := c.startConsecutiveCommits(model.TraceID{1})
 		crashNodes(c.follower)
 		startTime := time.Now()
@@ -127,6 +133,34 @@ func TestEqualRequestOfOneArrivalSurvivesItsFollower(t *testing.T) {
 		waitForCommit := c.startConsecutiveCommits(model.TraceID{1})
 		crashNodes(c.follower)
 		_, err := waitForCommit(t.Context())
-		knownissues.ExpectFailure(t, err)
+		require.NoError(t, err)
+	})
+}
+
+func TestOrdinalsOfAnEpochContinueAcrossStreamsAndTheFormatChange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1050 * time.Millisecond)))
+		c.setFormatVersion(model.FormatVersion5)
+		require.NoError(t, c.appendRequest())
+		c.setFormatVersion(model.FormatVersion6)
+		require.NoError(t, c.appendRequest())
+		c.follower.delaySyncs(200 * time.Millisecond)
+		require.NoError(t, c.appendRequest())
+		require.NoError(t, c.appendRequest())
+		c.follower.delaySyncs(0)
+		time.Sleep(settleTime)
+		for range 2 {
+			locations, _ := c.readLocations(c.standby)
+			streams := map[model.StreamID]bool{}
+			for _, location := range locations {
+				require.EqualValues(t, location.ID[0]-1, location.Positions[0].Ordinal)
+				streams[location.Positions[0].Stream] = true
+			}
+			require.Len(t, streams, 2)
+			c.requireAcknowledgedRequests(c.standby)
+			for _, node := range []*testNode{c.writer, c.follower, c.standby} {
+				node.damageFiles(t, ".index", 0) // The second pass reads derived indexes.
+			}
+		}
 	})
 }

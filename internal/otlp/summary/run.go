@@ -7,7 +7,7 @@
 //	run:      header | durations (3 each) | span IDs, then the outer parent IDs (8 each) |
 //	          time digests (8 each) | template, or the distance back to an equal one (2)
 //	link:     header | zero (1) | trace ID at the other end (16)
-//	header:   trace ID (16) | ordinal<<10 + arrival offset (4) |
+//	header:   trace ID (16) | sequencedFlag + ordinal<<10 + arrival offset (4) |
 //	          outer parent count<<4 + span count, or the Kind of a link (1)
 //	template: service hash (6) | parent codes (1 each) | labels (8 each) |
 //	          previous labels (8 each, DualLabel only)
@@ -55,7 +55,8 @@ const (
 	errorFlag       = 0x80
 
 	// MaxOrdinal is the highest request ordinal that a run can hold.
-	MaxOrdinal = 1<<(32-arrivalBits) - 1
+	MaxOrdinal    = 1<<(31-arrivalBits) - 1
+	sequencedFlag = 0x80
 )
 
 // Kind tells what a run holds.
@@ -120,7 +121,16 @@ func (r Run) GetArrivalOffset() int {
 }
 
 // GetOrdinal returns the request's model.Position.Ordinal.
-func (r Run) GetOrdinal() uint32 { return binary.LittleEndian.Uint32(r[requestOffset:]) >> arrivalBits }
+func (r Run) GetOrdinal() uint32 {
+	return binary.LittleEndian.Uint32(r[requestOffset:]) >> arrivalBits & MaxOrdinal
+}
+
+// IsSequenced reports whether the request's block has a sequence number. Its ordinal is then unique among the requests
+// of its writer and epoch, and equal in every stream that has the block.
+func (r Run) IsSequenced() bool { return r[countsOffset-1]&sequencedFlag != 0 }
+
+// MarkSequenced makes IsSequenced true until the next SetRequest.
+func (r Run) MarkSequenced() { r[countsOffset-1] |= sequencedFlag }
 
 // SetRequest stores the values that GetOrdinal and GetArrivalOffset return.
 func (r Run) SetRequest(ordinal uint32, arrivalOffset int) {

@@ -12,14 +12,17 @@ import (
 // A log file is a sequence of blocks, one per group commit. Each starts at a multiple of
 // blockAlignment, so a torn write cannot damage an earlier block. Integers are little-endian.
 //
-//	block:  checksum (4) | size with header (4) | version (1) | records
+//	block:  checksum (4) | size with header (4) | version (1) | sequence number (4, in sequencedVersion) | records
 //	record: checksum (4) | payload size (4) | arrival offset (2) | compression (1) | payload
 //
 // A record's checksum covers the rest of the record. A block's checksum covers its Key, its file
 // offset, the rest of its header and its records' checksums.
 const (
-	blockAlignment   = 4096
+	blockAlignment = 4096
+	versionOffset  = 8
+	// blockHeaderSize excludes the sequence number.
 	blockHeaderSize  = 9
+	sequenceSize     = 4
 	recordHeaderSize = 11
 	cancellationSize = blockHeaderSize + 1
 	checksumSize     = 4
@@ -56,17 +59,40 @@ type RecordLocation struct {
 	Checksum uint32
 }
 
-// Block is an encoded block without its padding. The zero value is an empty block.
+// Block is an encoded block without its padding.
 type Block []byte
 
+// NewBlock returns a block without records in the memory of buffer, which comes from bufferpool. sequenceNumber is the
+// number of requests that its writer has received earlier in the epoch, and becomes the ordinal of its first record.
+func NewBlock(buffer []byte, sequenceNumber uint32) Block {
+	block := bufferpool.Resize(buffer, blockHeaderSize+sequenceSize)
+	block[versionOffset] = sequencedVersion
+	binary.LittleEndian.PutUint32(block[blockHeaderSize:], sequenceNumber)
+	return block
+}
+
 // NewCancellation returns a block that excludes the preceding block's records from the log's index.
-func NewCancellation() Block { return make(Block, cancellationSize) }
+func NewCancellation() Block {
+	block := make(Block, cancellationSize)
+	block[versionOffset] = cancellationVersion
+	return block
+}
+
+// IsSequenced is false for a cancellation, and for a block of format version 5.
+func (b Block) IsSequenced() bool { return b[versionOffset] == sequencedVersion }
+
+func (b Block) getHeaderSize() int {
+	if b.IsSequenced() {
+		return blockHeaderSize + sequenceSize
+	}
+	return blockHeaderSize
+}
 
 func (b Block) isCancellation() bool { return len(b) == cancellationSize }
 
 // AppendRecord copies record into the block, whose memory comes from bufferpool.
 func (b *Block) AppendRecord(record Record) RecordLocation {
-	start := max(len(*b), blockHeaderSize)
+	start := len(*b)
 	size := recordHeaderSize + len(record.Payload)
 	*b = bufferpool.Resize(*b, start+size)
 	encoded := (*b)[start:]
@@ -82,10 +108,6 @@ func (b *Block) AppendRecord(record Record) RecordLocation {
 // SetHeader makes a cancellation, or a block with at least one record, valid at offset in the log of key.
 func (b Block) SetHeader(key Key, offset int64) {
 	binary.LittleEndian.PutUint32(b[4:], uint32(len(b)))
-	b[8] = formatVersion
-	if b.isCancellation() {
-		b[8] = cancellationVersion
-	}
 	binary.LittleEndian.PutUint32(b, b.computeChecksum(key, offset))
 }
 
@@ -94,11 +116,11 @@ func (b Block) GetPaddedSize() int64 { return alignUp(int64(len(b))) }
 
 // Verify returns ErrMissing unless b is an intact block for offset in the log of key.
 func (b Block) Verify(key Key, offset int64) error {
-	if len(b) <= blockHeaderSize || getBlockSize(b) != len(b) ||
+	if len(b) <= blockHeaderSize || len(b) <= b.getHeaderSize() || getBlockSize(b) != len(b) ||
 		binary.LittleEndian.Uint32(b) != b.computeChecksum(key, offset) {
 		return fmt.Errorf("%w: invalid block at offset %d of %v", ErrMissing, offset, key)
 	}
-	if err := checkVersion(b[8], formatVersion, cancellationVersion); err != nil {
+	if err := checkVersion(b[versionOffset], formatVersion, sequencedVersion); err != nil {
 		return err
 	}
 	for location := range b.iterateRecords {
@@ -110,7 +132,7 @@ func (b Block) Verify(key Key, offset int64) error {
 }
 
 func (b Block) computeChecksum(key Key, offset int64) uint32 {
-	checksum := updateChecksum(key.getChecksumSeed(offset), b[checksumSize:blockHeaderSize])
+	checksum := updateChecksum(key.getChecksumSeed(offset), b[checksumSize:b.getHeaderSize()])
 	for location := range b.iterateRecords {
 		checksum = updateChecksum(checksum, b[location.Offset:][:checksumSize])
 	}
@@ -119,7 +141,7 @@ func (b Block) computeChecksum(key Key, offset int64) uint32 {
 
 // iterateRecords stops before a record that extends past the end of the block.
 func (b Block) iterateRecords(yield func(RecordLocation) bool) {
-	for start := blockHeaderSize; start+recordHeaderSize <= len(b); {
+	for start := b.getHeaderSize(); start+recordHeaderSize <= len(b); {
 		size := recordHeaderSize + int(binary.LittleEndian.Uint32(b[start+4:]))
 		location := RecordLocation{Offset: int64(start), Size: uint32(size), Checksum: binary.LittleEndian.Uint32(b[start:])}
 		if start+size > len(b) || !yield(location) {

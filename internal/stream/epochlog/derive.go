@@ -80,7 +80,7 @@ func (s *Store) scanLog(
 		if !block.isCancellation() {
 			builder.AddBlock(blockOffset, &blockSummary, definitions)
 		}
-		blockSummary, blockOffset = BlockSummary{}, offset
+		blockSummary, blockOffset = NewBlockSummary(block), offset
 		if definitions, err = scanner.readDefinitions(block); err == nil {
 			err = scanner.scanRecords(block, &blockSummary)
 		}

@@ -24,7 +24,7 @@ type testLog struct {
 func newTestLog(t *testing.T, key Key, dictionaries *otlp.Dictionaries, spanName string) *testLog {
 	const requestCount, spanNameField = 400, 5
 	log, rules := &testLog{Directory: Directory{Key: key}}, model.EpochRules{Current: &model.IdentityRules{}}
-	var block Block
+	block := NewBlock(nil, 0)
 	var contents BlockSummary
 	for number := range uint64(requestCount) {
 		request := otlptest.EncodeRequest(otlptest.EncodeSpan(number+1, 1, otlptest.EncodeString(spanNameField, spanName),

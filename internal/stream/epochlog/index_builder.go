@@ -2,7 +2,6 @@ package epochlog
 
 import (
 	"encoding/binary"
-	"iter"
 	"slices"
 	"sync"
 
@@ -16,6 +15,9 @@ import (
 // BlockSummary collects the summaries of one block's records. It does not depend on where the
 // block is written. The zero value is empty.
 type BlockSummary struct {
+	// firstOrdinal is the block's sequence number if isSequenced, and otherwise zero.
+	firstOrdinal int
+	isSequenced  bool
 	// Offsets in locations are relative to the block.
 	locations []RecordLocation
 	records   []recordSummary
@@ -27,6 +29,14 @@ type BlockSummary struct {
 type recordSummary struct {
 	start, end, arrivalOffset int
 	dictionary                *otlp.Dictionary
+}
+
+// NewBlockSummary returns an empty summary for the records of block.
+func NewBlockSummary(block Block) BlockSummary {
+	if !block.IsSequenced() {
+		return BlockSummary{}
+	}
+	return BlockSummary{firstOrdinal: int(binary.LittleEndian.Uint32(block[blockHeaderSize:])), isSequenced: true}
 }
 
 // ReserveRuns gives an empty summary room for size bytes of runs.
@@ -43,24 +53,6 @@ func (s *BlockSummary) AddRecord(
 	s.records = append(s.records, recordSummary{len(s.runs), len(s.runs) + len(batch.Runs), arrivalOffset, dictionary})
 	s.runs = bufferpool.Append(s.runs, batch.Runs)
 	s.services = append(s.services, batch.Services...)
-}
-
-// GetFirstArrivalOffset requires that s has a record.
-func (s *BlockSummary) GetFirstArrivalOffset() int { return s.records[0].arrivalOffset }
-
-// GetLastArrivalOffset requires that s has a record.
-func (s *BlockSummary) GetLastArrivalOffset() int { return s.records[len(s.records)-1].arrivalOffset }
-
-// IterateSections yields the runs of each record that has arrivalOffset, in the memory of s.
-func (s *BlockSummary) IterateSections(arrivalOffset int, layout summary.Layout) iter.Seq[summary.Section] {
-	return func(yield func(summary.Section) bool) {
-		for _, record := range s.records {
-			section := summary.Section{Runs: s.runs[record.start:record.end], Layout: layout}
-			if record.arrivalOffset == arrivalOffset && !yield(section) {
-				return
-			}
-		}
-	}
 }
 
 // IndexBuilder builds the index of one log. The zero value is empty.
@@ -80,6 +72,7 @@ type IndexBuilder struct {
 type indexedRecord struct {
 	runs          []byte
 	arrivalOffset int
+	isSequenced   bool
 }
 
 // runLocation locates a run in IndexBuilder.records.
@@ -93,12 +86,14 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary, definitions [
 		b.definitions = append(appendLocation(b.definitions, record.location), record.listing...)
 	}
 	b.buffers, b.runsSize = append(b.buffers, block.runs), b.runsSize+len(block.runs)
-	for _, record := range block.records {
-		b.records = append(b.records, indexedRecord{block.runs[record.start:record.end], record.arrivalOffset})
-	}
-	for _, location := range block.locations {
+	for index, record := range block.records {
+		location := block.locations[index]
 		location.Offset += offset
-		b.locations = appendLocation(b.locations, location)
+		// The ordinals of blocks that are not in this log have no runs. They share the next location, so offsets ascend.
+		for len(b.records) < block.firstOrdinal {
+			b.addRecord(indexedRecord{}, location)
+		}
+		b.addRecord(indexedRecord{block.runs[record.start:record.end], record.arrivalOffset, block.isSequenced}, location)
 	}
 	if b.knownServices == nil {
 		b.knownServices = map[summary.ServiceHash]bool{}
@@ -109,6 +104,10 @@ func (b *IndexBuilder) AddBlock(offset int64, block *BlockSummary, definitions [
 			b.services = append(b.services, service)
 		}
 	}
+}
+
+func (b *IndexBuilder) addRecord(record indexedRecord, location RecordLocation) {
+	b.records, b.locations = append(b.records, record), appendLocation(b.locations, location)
 }
 
 // indexWorkspace holds the buffers that BuildIndex reuses, so that it clears no memory and writes to the processor's
@@ -146,7 +145,11 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
 			summary.Run(b.records[ahead.ordinal].runs[ahead.start:]).Prefetch()
 			record := &b.records[location.ordinal]
-			work.writer.AppendRun(record.runs[location.start:location.end]).SetRequest(location.ordinal, record.arrivalOffset)
+			run := work.writer.AppendRun(record.runs[location.start:location.end])
+			run.SetRequest(location.ordinal, record.arrivalOffset)
+			if record.isSequenced {
+				run.MarkSequenced()
+			}
 		}
 		work.sectionEnds = append(work.sectionEnds, len(work.writer.Output))
 	}

@@ -29,6 +29,8 @@ const (
 	formatVersion = 1
 	// cancellationVersion is the block version that added cancellations. Only they carry it.
 	cancellationVersion = 2
+	// sequencedVersion is that of a block with a sequence number.
+	sequencedVersion = 3
 )
 
 // writeChunkSize bounds the bytes of an index that precede a commit in the disk's queue.

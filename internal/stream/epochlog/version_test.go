@@ -23,16 +23,15 @@ func TestLogOfNewerVersionIsRefused(t *testing.T) {
 	store, err := Open(vfs.NewMem(), "/streams", nil)
 	require.NoError(t, err)
 	key := Key{Stream: 1, Epoch: 1}
-	var block Block
+	block := NewBlock(nil, 0)
 	block.AppendRecord(Record{Payload: []byte("request")})
 	block.SetHeader(key, 0)
-	const versionOffset = 8
-	block[versionOffset] = cancellationVersion + 1
+	block[versionOffset] = sequencedVersion + 1
 	binary.LittleEndian.PutUint32(block, block.computeChecksum(key, 0))
 	require.NoError(t, store.NewAppender().Append(key, 0, block))
 
 	_, err = store.MeasureLog(key)
-	requireVersionError(t, err, cancellationVersion)
+	requireVersionError(t, err, sequencedVersion)
 }
 
 func TestIndexOfNewerVersionIsRefused(t *testing.T) {
@@ -41,8 +40,7 @@ func TestIndexOfNewerVersionIsRefused(t *testing.T) {
 	derivation := Derivation{Key: Key{Stream: 1, Epoch: 1}, PartitionCount: 1}
 	encoded, err := store.BuildIndex(new(IndexBuilder), derivation, summary.SingleLabel, func() {}).ReadAll()
 	require.NoError(t, err)
-	const versionOffset = 4
-	encoded[versionOffset] = runlessVersion + 1
+	encoded[indexVersionOffset] = runlessVersion + 1
 	binary.LittleEndian.PutUint32(encoded, computeHeaderChecksum(derivation.Key, encoded[:derivation.getHeaderSize()]))
 	require.NoError(t, store.WriteIndex(derivation.Key, encoded))
 
