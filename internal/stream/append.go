@@ -12,6 +12,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
 )
@@ -55,6 +56,7 @@ type commitGroup struct {
 	summary                 epochlog.BlockSummary
 	size                    int64
 	requestCount, spanCount int64
+	arrivals                arrivalBounds
 	// createdAt and updatedAt are the times of the first and the last request.
 	createdAt, updatedAt time.Time
 	// hasSuccessor is true if the next group started while this one was queued.
@@ -98,7 +100,7 @@ func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (Commi
 	if err := s.checkWritable(); err != nil {
 		return nil, err
 	}
-	group, arrival, err := s.queue.addRecord(s.config.Catalog, payload, batch)
+	group, arrival, err := s.queue.addRecord(s.config.Catalog, s.config.Host.Clock, payload, batch)
 	if err != nil {
 		return nil, err
 	}
@@ -141,11 +143,13 @@ func (g *commitGroup) waitForCommit(ctx context.Context) error {
 }
 
 func (q *appendQueue) addRecord(
-	view metadata.View, payload otlp.Payload, batch *summary.Batch,
+	catalog metadata.StreamCatalog, clock host.Clock, payload otlp.Payload, batch *summary.Batch,
 ) (*commitGroup, model.Time, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	state, arrival := view.GetState(), view.GetTime()
+	readAt := clock.GetMonotonicTime()
+	state, reading := catalog.GetState(), catalog.ReadClock()
+	arrival := reading.Time
 	if epoch := state.Settings.GetEpoch(arrival); epoch != q.epoch {
 		q.epoch, q.epochRecords, q.epochSummarySize = epoch, 0, 0
 	}
@@ -167,6 +171,7 @@ func (q *appendQueue) addRecord(
 	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch, payload.Dictionary)
 	group.recordsSize = len(group.block)
 	group.size, group.updatedAt = group.size+size, time.Now()
+	group.arrivals.addArrival(reading, readAt)
 	group.requestCount++
 	group.spanCount += int64(batch.SpanCount)
 	q.size.Add(size)

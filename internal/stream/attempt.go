@@ -19,14 +19,19 @@ type attempt struct {
 	definitions []epochlog.DefinitionRecord
 	startTime   time.Time
 	// isLocalDone is true once this node's disk has answered.
-	isLocalDone   atomic.Bool
+	isLocalDone atomic.Bool
+	// isRefuted is true if the follower has synced the block, but its clock contradicts the arrival times.
+	isRefuted     atomic.Bool
 	unsyncedCount atomic.Int32
 	// synced is closed when unsyncedCount reaches zero.
 	synced chan struct{}
 }
 
 // startAttempt writes block at offset, and wakes the committer when both copies are synced or one has failed.
-func (s *Service) startAttempt(stream *outputStream, epoch model.Epoch, offset int64, block epochlog.Block) *attempt {
+// arrivals is nil for a cancellation.
+func (s *Service) startAttempt(
+	stream *outputStream, epoch model.Epoch, offset int64, block epochlog.Block, arrivals *arrivalBounds,
+) *attempt {
 	started := &attempt{
 		stream: stream, epoch: epoch, offset: offset, block: block, startTime: time.Now(), synced: make(chan struct{}),
 	}
@@ -52,7 +57,10 @@ func (s *Service) startAttempt(stream *outputStream, epoch model.Epoch, offset i
 	s.tasks.Go(func() {
 		request := &appendRequest{Key: key, Incarnation: stream.follower.Process.Incarnation, Offset: offset}
 		request.Parts = [][]byte{block}
-		_, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.GetPeer(), request)
+		response, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.GetPeer(), request)
+		if err == nil && arrivals != nil {
+			started.isRefuted.Store(!arrivals.isConfirmedBy(response, s.config.Host.Clock.GetMonotonicTime()))
+		}
 		finishCopy(err)
 	})
 	return started
@@ -62,7 +70,10 @@ func (a *attempt) getEnd() int64 { return a.offset + a.block.GetPaddedSize() }
 
 func (a *attempt) waitUntilSynced(ctx context.Context) error { return notify.Wait(ctx, a.synced) }
 
-// tryCommit extends the stream's content through the block, if both copies are synced and the stream runs.
+func (a *attempt) canCommit() bool { return !a.isRefuted.Load() && a.stream.checkRunning() == nil }
+
+// tryCommit extends the stream's content through the block, if both copies are synced, the follower has not refuted the
+// arrival times, and the stream runs.
 func (a *attempt) tryCommit() bool {
-	return a.unsyncedCount.Load() == 0 && a.stream.extendLog(a.epoch, a.getEnd()) == nil
+	return a.unsyncedCount.Load() == 0 && !a.isRefuted.Load() && a.stream.extendLog(a.epoch, a.getEnd()) == nil
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
@@ -76,7 +77,16 @@ type catalog struct {
 	process model.Process
 	// lifetime ends when the process crashes.
 	lifetime context.Context
+	// clockError is added to the times of ReadClock, in milliseconds, until SynchronizeClock resets it.
+	clockError *atomic.Int64
 }
+
+func (c catalog) ReadClock() metadata.ClockReading {
+	now := c.GetTime() + model.Time(c.clockError.Load())
+	return metadata.ClockReading{Time: now, Earliest: now, Latest: now}
+}
+
+func (c catalog) SynchronizeClock() { c.clockError.Store(0) }
 
 func (c catalog) OpenStream(_ context.Context, follower model.Process) (*metadata.Stream, error) {
 	opened := &metadata.Stream{

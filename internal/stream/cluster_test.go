@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,8 @@ type testNode struct {
 	zone    string
 	service *stream.Service
 	stop    func()
+	// clockError is that of the node's catalog.
+	clockError atomic.Int64
 	// diskHook, unless nil, runs before each disk operation of the next process.
 	diskHook errorfs.InjectorFunc
 	// gate is that of the next process.
@@ -97,8 +100,8 @@ func (c *testCluster) startNode(node *testNode) {
 	batcher := host.NewReadBatcher()
 	service, err := stream.New(stream.Config{
 		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,
-		Catalog: catalog{sharedState: c.metadata, process: node.process, lifetime: ctx}, ReadBatcher: batcher,
-		Gate: node.gate, CheckCopySpace: node.checkCopySpace,
+		Catalog:     catalog{sharedState: c.metadata, process: node.process, lifetime: ctx, clockError: &node.clockError},
+		ReadBatcher: batcher, Gate: node.gate, CheckCopySpace: node.checkCopySpace,
 	})
 	require.NoError(c.t, err)
 	var running sync.WaitGroup

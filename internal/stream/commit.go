@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,15 +84,19 @@ func (c *committer) closeEpochsBefore(ctx context.Context, openEpoch model.Epoch
 }
 
 // commitBlock returns the cause for the group's outcome. The block counts on the first stream that syncs
-// both copies, and is cancelled on the others.
+// both copies and confirms the arrival times, and is cancelled on the others.
 func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 	startTime := time.Now()
 	if startTime.Sub(group.createdAt) > appendTimeout/2 {
 		return ErrQueueFull
 	}
 	attempts, winner, err := c.runAttempts(ctx, group)
+	isRefuted := errors.Is(err, errArrivalRefuted)
+	if isRefuted {
+		c.service.config.Catalog.SynchronizeClock()
+	}
 	for _, attempt := range attempts {
-		if err != nil {
+		if err != nil && !isRefuted {
 			attempt.stream.stop(err)
 		} else if attempt != winner {
 			c.cancelAttempt(attempt, c.getLog(attempt.stream, group))

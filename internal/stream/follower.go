@@ -19,7 +19,7 @@ const (
 
 var (
 	probeMethod   = transport.Method[transport.Empty, probeResponse]{Name: "stream.Probe", Lane: transport.ControlLane}
-	appendMethod  = transport.Method[appendRequest, transport.Empty]{Name: "stream.Append", Lane: transport.AppendLane}
+	appendMethod  = transport.Method[appendRequest, appendResponse]{Name: "stream.Append", Lane: transport.AppendLane}
 	publishMethod = transport.Method[publishRequest, transport.Empty]{Name: "stream.Publish", Lane: transport.BulkLane}
 )
 
@@ -36,6 +36,9 @@ type appendRequest struct {
 	Incarnation uint64
 	Offset      int64
 }
+
+// appendResponse bounds the follower's cluster time after it has synced the block.
+type appendResponse struct{ Earliest, Latest model.Time }
 
 // publishRequest says that the stream's content is final through an epoch. The attachment, if there
 // is one, is the index of IndexEpoch.
@@ -67,8 +70,8 @@ func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse
 
 func (s *Service) checkSpace() error { return s.checkCopySpace(0, true) }
 
-func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*transport.Empty, error) {
-	return s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
+func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*appendResponse, error) {
+	err := s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
 		now := s.config.Catalog.GetTime()
 		if start := s.config.Catalog.GetState().Settings.GetEpochStart(request.Epoch); now.Sub(start).Abs() > maxArrivalSkew {
 			return fmt.Errorf("block is stamped %v, but the follower's cluster time is %v", start, now)
@@ -82,10 +85,15 @@ func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*tran
 		}
 		return followed.extendLog(request.Epoch, request.Offset+block.GetPaddedSize())
 	})
+	if err != nil {
+		return nil, err
+	}
+	reading := s.config.Catalog.ReadClock()
+	return &appendResponse{Earliest: reading.Earliest, Latest: reading.Latest}, nil
 }
 
 func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*transport.Empty, error) {
-	return s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
+	return &transport.Empty{}, s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
 		if len(request.Data) > 0 {
 			key := epochlog.Key{Stream: request.Stream, Epoch: request.IndexEpoch}
 			if err := s.store.WriteIndex(key, request.Data); err != nil {
@@ -97,22 +105,20 @@ func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*tr
 }
 
 // updateFollowedReplica runs update on a running replica, and stops the replica if update fails.
-func (s *Service) updateFollowedReplica(
-	id model.StreamID, incarnation uint64, update func(*replica) error,
-) (*transport.Empty, error) {
+func (s *Service) updateFollowedReplica(id model.StreamID, incarnation uint64, update func(*replica) error) error {
 	if incarnation != s.config.Process.Incarnation {
-		return nil, fmt.Errorf("follower has restarted since stream %d was opened", id)
+		return fmt.Errorf("follower has restarted since stream %d was opened", id)
 	}
 	followed, err := s.replicas.getReplica(id)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := followed.checkRunning(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := update(followed); err != nil {
 		followed.stop(err)
-		return nil, err
+		return err
 	}
-	return &transport.Empty{}, nil
+	return nil
 }

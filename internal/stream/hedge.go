@@ -55,7 +55,7 @@ func (p *hedgePolicy) isPreferred(stream *outputStream) bool {
 	return stream == p.lastWinner && time.Since(p.lastWinAt) < standbyUseTime
 }
 
-// runAttempts starts an attempt on another stream whenever the last one fails or its follower is slow.
+// runAttempts starts an attempt on another stream whenever the last one fails, is refuted or has a slow follower.
 func (c *committer) runAttempts(
 	ctx context.Context, group *commitGroup,
 ) (attempts []*attempt, winner *attempt, err error) {
@@ -65,6 +65,8 @@ func (c *committer) runAttempts(
 		if needsAttempt {
 			if stream := c.chooseStream(group, attempts); stream != nil {
 				attempts, needsAttempt = c.addAttempt(attempts, stream, group), false
+			} else if areRefuted(attempts) {
+				return attempts, nil, errArrivalRefuted
 			} else if c.hasOnlyAttemptFailed(group, attempts) {
 				return attempts, nil, errHedgeExcluded
 			} else if err := c.checkStreams(group, len(attempts) > 0); err != nil {
@@ -87,7 +89,7 @@ func (c *committer) runAttempts(
 		if err := c.service.store.GetHealth().WriteError; err != nil {
 			return attempts, nil, fmt.Errorf("write to the local disk: %w", err)
 		}
-		needsAttempt = needsAttempt || attempts[len(attempts)-1].stream.checkRunning() != nil
+		needsAttempt = needsAttempt || !attempts[len(attempts)-1].canCommit()
 	}
 }
 
@@ -128,7 +130,7 @@ func (c *committer) addAttempt(attempts []*attempt, stream *outputStream, group 
 		c.service.metrics.hedgedCommits.Inc()
 	}
 	definitions := c.getLog(stream, group).defined.CompleteBlock(block, &group.summary)
-	started := c.service.startAttempt(stream, group.epoch, stream.getLogSize(group.epoch), *block)
+	started := c.service.startAttempt(stream, group.epoch, stream.getLogSize(group.epoch), *block, &group.arrivals)
 	started.definitions = definitions
 	return append(attempts, started)
 }
@@ -145,7 +147,7 @@ func (c *committer) cancelAttempt(loser *attempt, log *committedLog) {
 			if err := loser.waitUntilSynced(ctx); err != nil {
 				return err
 			}
-			cancellation := s.startAttempt(stream, loser.epoch, loser.getEnd(), epochlog.NewCancellation())
+			cancellation := s.startAttempt(stream, loser.epoch, loser.getEnd(), epochlog.NewCancellation(), nil)
 			if err := cancellation.waitUntilSynced(ctx); err != nil {
 				return err
 			}

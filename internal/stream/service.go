@@ -1,8 +1,10 @@
 // Package stream implements the two-copy logs that hold acknowledged requests.
 //
 // A stream has one writer and one follower, both bound to a process. A block is committed once both
-// have synced it. The package keeps one invariant: every acknowledged request, and every epoch that
-// a reader has been given, is in the stream's final content.
+// have synced it, and both clocks agree on its arrival times.
+//
+// The package keeps one invariant: every acknowledged request, and every epoch that a reader has been
+// given, is in the stream's final content.
 //
 //   - The writer publishes an epoch only when every block that it sent for the epoch is committed.
 //   - A holder stops its replica before it proposes a seal. A stopped replica commits, acknowledges

@@ -161,12 +161,17 @@ func (c *Cluster) SendSpans(spans ...harness.Span) time.Time {
 
 // SendSpansTo is SendSpans for the node at index.
 func (c *Cluster) SendSpansTo(index int, spans ...harness.Span) time.Time {
+	arrival, err := c.TrySendSpansTo(index, spans...)
+	require.NoError(c.t, err)
+	return arrival
+}
+
+// TrySendSpansTo is SendSpansTo for a request that may fail.
+func (c *Cluster) TrySendSpansTo(index int, spans ...harness.Span) (time.Time, error) {
 	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(spans...))
 	require.NoError(c.t, err)
 	address := c.Machines[index].String() + ":4318"
-	arrival, err := localcluster.PostTraces(c.t.Context(), c.Client.HTTPClient.Do, address, body)
-	require.NoError(c.t, err)
-	return arrival
+	return localcluster.PostTraces(c.t.Context(), c.Client.HTTPClient.Do, address, body)
 }
 
 // WaitUntilSealed waits until the bucket of arrival is sealed, and returns every bucket that has traces.

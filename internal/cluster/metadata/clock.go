@@ -171,9 +171,7 @@ func (c *clusterClock) advanceTo(reading time.Duration) {
 // correctSkew moves the clock toward the median of skews, each a wall clock minus cluster time.
 // elapsed is the time since the previous correction. It returns the correction.
 func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration) time.Duration {
-	slices.Sort(skews)
-	// Of two middle values the one nearer to zero counts, so that a correction needs a majority.
-	correction := clamp(0, getLowerMedian(skews), skews[len(skews)/2])
+	correction := getMajorityCorrection(skews)
 	if correction.Abs() < skewTolerance {
 		return 0
 	}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"flowdedup/internal/platform/model"
 )
 
@@ -33,6 +35,9 @@ type clockFaultDetector struct {
 	isRefuted atomic.Bool
 	// leadingFrom is the monotonic time since which each heartbeat has shown a lead of maxClockLead, or zero.
 	leadingFrom time.Duration
+	// isDisputed is true if the last heartbeat's reading has contradicted this process's clock.
+	isDisputed       atomic.Bool
+	synchronizations singleflight.Group
 }
 
 // checkClock follows each heartbeat, and returns an error if this process must stop.

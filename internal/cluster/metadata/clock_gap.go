@@ -20,8 +20,6 @@ const (
 	clockPollInterval = 100 * time.Millisecond
 	// minClockGap is the least time between two readings that counts as a gap.
 	minClockGap = 250 * time.Millisecond
-	// clockLeadTolerance is the lead on a voter's time up to which that voter confirms a gap.
-	clockLeadTolerance = 100 * time.Millisecond
 	// A pause of minMarkedPause counts as a refusal. A shorter one can be a scheduling delay, and counts only if the
 	// node finds an abandoned request within abandonedRequestDelay of its confirmation.
 	minMarkedPause        = downTimeout
@@ -136,13 +134,10 @@ func (s *Service) checkGap() (any, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var isConfirmed atomic.Bool
-	isReliable := func(ping *pingResponse) bool {
-		return ping.ClusterReading != 0 && !ping.HasClockGap && !ping.MayBeSuspended
-	}
 	pings := callEach(ctx, voters, peerCallTimeout, func(ctx context.Context, node model.NodeID) (*pingResponse, error) {
 		ping, err := pingMethod.Call(ctx, s.config.Transport, state.GetPeer(node), &transport.Empty{})
 		// The voter reads its clock after sentAt, so a delay cannot make a pause look like a jump.
-		if err == nil && isReliable(ping) && s.clock.getReadingAt(sentAt)-ping.ClusterReading < clockLeadTolerance {
+		if err == nil && ping.hasReliableClock() && s.clock.getReadingAt(sentAt)-ping.ClusterReading < ClockTolerance {
 			isConfirmed.Store(true)
 			cancel()
 		}
@@ -154,7 +149,7 @@ func (s *Service) checkGap() (any, error) {
 	}
 	var latest time.Duration
 	for _, ping := range pings {
-		if isReliable(ping) {
+		if ping.hasReliableClock() {
 			latest = max(latest, ping.ClusterReading)
 		}
 	}

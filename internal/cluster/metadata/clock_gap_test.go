@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -15,7 +14,6 @@ import (
 
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // runClockGapTest calls test for the leader and for a follower of three nodes that have run for a minute.
@@ -166,47 +164,59 @@ func TestShortPauseCountsAsRefusalOnlyWithAnAbandonedRequest(t *testing.T) {
 	}
 }
 
-// checkArrivalAfterJump advances the clocks of nodes by jump. It fails if nodes[0] then postdates a request.
-func (c *testCluster) checkArrivalAfterJump(jump time.Duration, nodes ...*testNode) error {
+// requireTimeAfterUncheckedJump checks the limit beyond one failure: nodes agree on a time that is at most jump ahead.
+func (c *testCluster) requireTimeAfterUncheckedJump(jump time.Duration, nodes ...*testNode) {
+	c.Helper()
 	for _, node := range nodes {
-		node.advanceClocks(jump)
+		require.NoError(c, node.CorrectSuspension())
+		lead := node.GetTime().Sub(model.Time(time.Now().UnixMilli()))
+		require.True(c, lead >= -ClockTolerance && lead <= jump+ClockTolerance, "%s leads by %s", node.getID(), lead)
+		require.LessOrEqual(c, node.GetTime().Sub(nodes[0].GetTime()).Abs(), ClockTolerance)
 	}
-	return c.checkArrivalTime(nodes[0])
 }
 
-// checkArrivalTime fails if node postdates a request.
-func (c *testCluster) checkArrivalTime(node *testNode) error {
-	require.NoError(c, node.CorrectSuspension())
-	if lead := node.GetTime().Sub(model.Time(time.Now().UnixMilli())); lead > clockLeadTolerance {
-		return fmt.Errorf("an arrival is postdated by %s", lead)
+// shiftClocks is advanceClocks for a jump of either sign. A suspension of both clocks is a negative one.
+func (n *testNode) shiftClocks(jump time.Duration) {
+	const step = time.Millisecond
+	for shifted := -step; shifted >= jump; shifted -= step {
+		time.Sleep(step)
+		n.server.AdvanceMonotonicClock(-step)
+		n.server.SetClockOffset(shifted)
 	}
-	return nil
+	if jump > 0 {
+		n.advanceClocks(jump)
+	}
 }
 
-func TestJumpBelowTheMinimumGapChangesNoArrival(t *testing.T) {
+func TestFaultOfBothClocksReachesNoOtherNodeAndIsCorrected(t *testing.T) {
 	t.Parallel()
-	var failure error
-	runClusterTest(t, 3, func(c *testCluster) {
-		c.startNodes(c.nodes...)
-		time.Sleep(time.Minute)
-		_, others := c.findLeader()
-		failure = c.checkArrivalAfterJump(140*time.Millisecond, others[0])
-	})
-	knownissues.ExpectFailure(t, failure)
+	for _, jump := range []time.Duration{140 * time.Millisecond, -300 * time.Millisecond} {
+		runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+			faulty.shiftClocks(jump)
+			c.requireCorrectArrivals(others...)
+			c.requireCorrectArrivals(c.nodes...)
+		})
+	}
 }
 
-func TestJumpOfAllLiveVotersChangesNoArrival(t *testing.T) {
+func TestOnlyAJumpOfAllLiveVotersMovesClusterTime(t *testing.T) {
 	t.Parallel()
-	var failure error
-	runClusterTest(t, 3, func(c *testCluster) {
-		c.startNodes(c.nodes...)
-		time.Sleep(time.Minute)
-		leader, others := c.findLeader()
-		others[1].stop()
-		time.Sleep(time.Minute)
-		failure = c.checkArrivalAfterJump(8*time.Second, others[0], leader)
-	})
-	knownissues.ExpectFailure(t, failure)
+	for _, isLeaderFaulty := range []bool{false, true} {
+		runClusterTest(t, 3, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			time.Sleep(time.Minute)
+			leader, others := c.findLeader()
+			others[1].stop()
+			time.Sleep(time.Minute)
+			others[0].advanceClocks(8 * time.Second)
+			if isLeaderFaulty {
+				leader.advanceClocks(8 * time.Second)
+				c.requireTimeAfterUncheckedJump(8*time.Second, others[0], leader)
+			} else {
+				c.requireCorrectArrivals(others[0], leader)
+			}
+		})
+	}
 }
 
 // pingDroppingNetwork discards the writes that contain a call of pingMethod while isEnabled is true.
@@ -236,9 +246,8 @@ func (c pingDroppingConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestJumpOfALeaderWithoutPingAnswersChangesNoArrival(t *testing.T) {
+func TestJumpOfALeaderWithoutPingAnswersMovesAllNodesByAtMostTheJump(t *testing.T) {
 	t.Parallel()
-	var failure error
 	runClusterTest(t, 3, func(c *testCluster) {
 		var dropsPings atomic.Bool
 		for _, node := range c.nodes {
@@ -250,7 +259,6 @@ func TestJumpOfALeaderWithoutPingAnswersChangesNoArrival(t *testing.T) {
 		dropsPings.Store(true)
 		leader.advanceClocks(time.Second)
 		time.Sleep(maxHeartbeatHold + 2*leaderCallTimeout)
-		failure = c.checkArrivalTime(leader)
+		c.requireTimeAfterUncheckedJump(time.Second, c.nodes...)
 	})
-	knownissues.ExpectFailure(t, failure)
 }

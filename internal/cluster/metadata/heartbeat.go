@@ -72,14 +72,14 @@ func (s *Service) followLeader(ctx context.Context) error {
 }
 
 // sendHeartbeat exchanges one heartbeat and synchronizes the clock with it. The response is nil if
-// no leader answered in time.
+// no leader answered in time, or if this process disputes the leader's time.
 func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatResponse, uncertainty time.Duration) {
 	method := heartbeatMethod
 	method.ExtraHoldTime = s.GetState().getHeartbeatExtension()
 	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout+method.ExtraHoldTime)
 	defer cancel()
 	request := s.buildHeartbeat()
-	request.Round = s.receivedRound.Load()
+	request.Round, request.IsClockDisputed = s.receivedRound.Load(), s.clockFault.isDisputed.Load()
 	sentAt := s.getMonotonicTime()
 	response, err := callLeader(ctx, s, method, request)
 	if err != nil {
@@ -87,6 +87,12 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	}
 	receivedAt := s.getMonotonicTime()
 	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
+	isDisputed := !request.IsClockDisputed && !response.IsOwnReading &&
+		s.clock.contradictsReading(response.ClusterReading, uncertainty, receivedAt)
+	s.clockFault.isDisputed.Store(isDisputed)
+	if isDisputed {
+		return nil, 0
+	}
 	s.clock.recordRoundTrip(uncertainty)
 	// The leader's clock is the reference. With unequal latency, each of its own readings would move it further.
 	if !response.IsOwnReading {

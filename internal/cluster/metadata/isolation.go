@@ -22,7 +22,7 @@ func (s *Service) watchIsolation(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, replaced := s.WatchState()
 		// The partition can have begun while state was on its way, and this node's clock can lead the others'.
-		contactTime, voters := s.GetTime().Add(-clockLeadTolerance), state.MetadataGroup.Voters
+		contactTime, voters := s.GetTime().Add(-ClockTolerance), state.MetadataGroup.Voters
 		select {
 		case <-ctx.Done():
 		case <-replaced:

@@ -267,7 +267,10 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 		_, err := l.handleOperation(ctx, &operation{RunControlStep: true})
 		return &heartbeatResponse{}, err
 	}
-	if isAwaited := len(state.Members) <= promptClusterSize && request.Round < l.round.Load(); isCurrent && !isAwaited {
+	isAwaited := len(state.Members) <= promptClusterSize && request.Round < l.round.Load()
+	if request.IsClockDisputed {
+		l.SynchronizeClock()
+	} else if isCurrent && !isAwaited {
 		select {
 		case <-published:
 		case <-time.After(maxHeartbeatHold + state.getHeartbeatExtension()):
@@ -277,6 +280,13 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 			return nil, ctx.Err()
 		}
 	}
+	return l.buildHeartbeatResponse(request, receivedAt)
+}
+
+// buildHeartbeatResponse answers request, which arrived at the monotonic time receivedAt.
+func (l *leader) buildHeartbeatResponse(
+	request *heartbeatRequest, receivedAt time.Duration,
+) (*heartbeatResponse, error) {
 	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	response.IsOwnReading = request.Process == l.config.Self.Process

@@ -65,6 +65,10 @@ type Copy struct {
 // GetState already reflects the change.
 type StreamCatalog interface {
 	View
+	// ReadClock returns GetTime with its bounds. It does not block.
+	ReadClock() ClockReading
+	// SynchronizeClock corrects this node's cluster time if most members contradict it. It takes a round trip.
+	SynchronizeClock()
 	// OpenStream registers a stream that this process writes, starting after the frontier. After an
 	// error or an internal retry, streams other than the returned one may have been registered.
 	OpenStream(ctx context.Context, follower model.Process) (*Stream, error)

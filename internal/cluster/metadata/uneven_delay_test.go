@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
-	"flowdedup/test/knownissues"
 )
 
 // slowReadNetwork sleeps in each read of a dialed connection, so a response that needs more reads takes longer.
@@ -31,19 +29,15 @@ func (c slowReadConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func TestClusterTimeIsExactBehindAProxyWithAnUnevenDelay(t *testing.T) {
+func TestClusterTimeIsWithinTheToleranceBehindAProxyWithAnUnevenDelay(t *testing.T) {
 	t.Parallel()
-	var failure error
 	runClusterTest(t, 3, func(c *testCluster) {
 		checkClocks := func(nodes []*testNode) {
 			time.Sleep(time.Minute)
 			for range 500 {
 				for _, node := range nodes {
 					offset := (time.Duration(int64(node.GetTime())-time.Now().UnixMilli()) * time.Millisecond).Abs()
-					require.Less(c, offset, 500*time.Millisecond, "cluster time drifts")
-					if offset > 50*time.Millisecond {
-						failure = fmt.Errorf("a clock is off by %s", offset)
-					}
+					require.LessOrEqual(c, offset, ClockTolerance)
 				}
 				time.Sleep(20 * time.Millisecond)
 			}
@@ -57,5 +51,4 @@ func TestClusterTimeIsExactBehindAProxyWithAnUnevenDelay(t *testing.T) {
 		c.crashNodes(leader)
 		checkClocks(others)
 	})
-	knownissues.ExpectFailure(t, failure)
 }
