@@ -97,7 +97,6 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	n.startComponent("disk monitor", func(ctx context.Context) error {
 		return p.disk.run(ctx, n.consensus, p.getDiskUsage)
 	})
-	n.startComponent("recurred names", func(ctx context.Context) error { return p.usage.FetchRecurredNames(ctx, n.ID) })
 	p.streams.WaitUntilWritable(ctx)
 	if err := p.startReceiver(); err != nil {
 		return err

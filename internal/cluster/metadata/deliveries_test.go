@@ -3,7 +3,6 @@ package metadata
 import (
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,9 +14,9 @@ func TestDeliveriesOfARepeatedReportAreCountedOnce(t *testing.T) {
 	c := newController(slog.New(slog.DiscardHandler), 0)
 	c.previousLeaderEnd = 7
 	for _, endTime := range []model.Time{7, 8, 8, 9, 8} {
-		deliveries := quota.Deliveries{"batch": {SpanCount: 100, MaxDelay: time.Minute / time.Duration(endTime)}}
+		deliveries := quota.Deliveries{"batch": {SpanCount: 100, FirstArrival: endTime}}
 		report := &quota.Report{EndTime: endTime, Deliveries: deliveries}
 		c.recordHeartbeat(&heartbeatRequest{Status: NodeStatus{Usage: report}}, 0)
 	}
-	require.Equal(t, quota.Deliveries{"batch": {SpanCount: 200, MaxDelay: time.Minute / 7}}, c.deliveries)
+	require.Equal(t, quota.Deliveries{"batch": {SpanCount: 200, FirstArrival: 8}}, c.deliveries)
 }

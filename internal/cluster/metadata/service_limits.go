@@ -37,8 +37,6 @@ func (s *State) setServiceLimit(change *ServiceLimitChange) error {
 		return fmt.Errorf("operators have set the limits of %d services, which is the maximum", manualCount)
 	case change.Mode == quota.Fixed && change.SpansPerSecond == 0:
 		s.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: s.Time}
-	case change.Mode == quota.Fixed && s.ServiceLimits[name].HasFixedRate():
-		s.ServiceLimits[name] = s.ServiceLimits[name].ChangeRate(change.SpansPerSecond, s.Time)
 	default:
 		s.ServiceLimits[name] = &quota.Limit{
 			Mode: change.Mode, Since: s.Time, SpansPerSecond: change.SpansPerSecond, AdmittedShare: 1,
@@ -59,11 +57,10 @@ func (c *controller) addDeliveries(node *observedNode, report *quota.Report) {
 	if report == nil || report.EndTime <= node.usageEnd {
 		return
 	}
-	for name, delivery := range report.Deliveries {
-		if report.EndTime <= c.previousLeaderEnd { // That leader has counted the report.
-			delivery.SpanCount, delivery.Delays = 0, quota.DelayHistogram{}
+	if report.EndTime > c.previousLeaderEnd { // Otherwise that leader has counted the report.
+		for name, delivery := range report.Deliveries {
+			c.deliveries.Add(name, delivery)
 		}
-		c.deliveries.Add(name, delivery)
 	}
 	node.usageEnd = report.EndTime
 }
@@ -85,7 +82,6 @@ func (c *controller) updateServiceLimits(state *State) {
 	state.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
 		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention, Cursor: state.Cursor,
 		IsStoringBehind: state.IsBehind() && state.isLagInStoring(), Snapshot: state.ServiceHistory, Report: report,
-		CanDeferBacklogs: true,
 	}, state.ServiceLimits)
 	for name, limit := range diffMaps(previous, state.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {

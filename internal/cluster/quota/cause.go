@@ -12,7 +12,6 @@ const (
 	UniqueServiceNames Cause = "unique service names"
 	LargeSpans         Cause = "large spans"
 	HubOfLinks         Cause = "links to one trace"
-	Backlog            Cause = "backlog"
 	NewFlows           Cause = "new flows and linked traces"
 	SpanRate           Cause = "span rate"
 )
@@ -26,7 +25,7 @@ type causeDefinition struct {
 	remedy     string
 }
 
-// causeTable is constant. The last three rows match any traffic.
+// causeTable is constant. The last two rows match any traffic.
 var causeTable = []causeDefinition{
 	{ConstantTraceID, RepeatedSpans, 0.5, "Repair the service's trace ID generator or context propagation."},
 	{UniqueNames, NovelSpans, 0.01,
@@ -34,7 +33,6 @@ var causeTable = []causeDefinition{
 	{UniqueServiceNames, NovelSpans, 0.01, "Move the IDs from its service.name to service.instance.id."},
 	{LargeSpans, Bytes, 8 << 10, "Shorten its attributes, as OTEL_ATTRIBUTE_VALUE_LENGTH_LIMIT does."},
 	{HubOfLinks, HubLinks, 0.1, "Stop linking its spans to one long-lived span."},
-	{Backlog, Spans, 0, "Wait while its delayed spans are retried."},
 	{NewFlows, StoredBytes, 0, "Find what multiplies its flows with `flowdedup cardinality`, or add disk space."},
 	{SpanRate, Spans, 0, "Reduce its traffic, or add nodes."},
 }

@@ -28,15 +28,12 @@ type serviceHistory struct {
 	// latest is the sample of the current step.
 	latest, recent Usage
 	causeSeenAt    model.Time
-	// backlogs is indexed like Baseline.
-	backlogs [Bytes + 1]backlogEstimate
-	deferral deferral
 }
 
 // durableHistory is the part that takes too long to measure again.
 type durableHistory struct {
 	_ struct{} `cbor:",toarray"`
-	// Baseline has the usual rates of Spans and Bytes.
+	// Baseline has the usual rates of Spans and Bytes, without those that an automatic limit rejects.
 	Baseline [Bytes + 1]float64
 	// Levels has the level of each leakyBucket.
 	Levels [bucketCount]float64
@@ -50,10 +47,13 @@ type durableHistory struct {
 
 // updateAverages takes Policy.baselineWeight. In a new cluster, Baseline divided by that is the mean since the start,
 // which would soon include a flood. After warmUpTime and while isFilling, it changes as slowly as in an old cluster.
-func (h *serviceHistory) updateAverages(elapsed time.Duration, baselineWeight float64, isFilling, isUsual bool) {
+func (h *serviceHistory) updateAverages(elapsed time.Duration, baselineWeight float64, isFilling, isRejected bool) {
 	for measure, rate := range h.latest {
 		h.recent[measure] += (rate - h.recent[measure]) * elapsed.Seconds() / recentTime.Seconds()
-		if isUsual && measure < len(h.Baseline) {
+		if measure < len(h.Baseline) {
+			if isRejected {
+				rate = 0
+			}
 			if isFilling && baselineWeight > warmUpTime.Seconds()/baselineTime.Seconds() {
 				usualRate := h.Baseline[measure] / baselineWeight
 				rate = usualRate + (rate-usualRate)*baselineWeight
@@ -84,30 +84,24 @@ func (h *serviceHistory) updateLevels(buckets *bucketSet, window, elapsed time.D
 	}
 }
 
-// findOverflow returns the first bucket that is full and still filling, or nil. With skipsDeferrable, it omits those
-// for which canDeferOverflow is true.
-func (h *serviceHistory) findOverflow(buckets *bucketSet, skipsDeferrable bool) *leakyBucket {
+// findOverflow returns the first bucket that is full and still filling, or nil.
+func (h *serviceHistory) findOverflow(buckets *bucketSet) *leakyBucket {
 	for index, bucket := range buckets {
 		level, inflow := h.Levels[index], h.latest[bucket.measure]
 		if index == newFlowsBucket && h.latest[NovelBytes] > bucket.rate {
 			level, inflow = level+h.PendingBytes, h.latest[NovelBytes]
 		}
-		if bucket.size > 0 && level > bucket.size && inflow > bucket.rate &&
-			(!skipsDeferrable || !h.canDeferOverflow(&bucket)) {
+		if bucket.size > 0 && level > bucket.size && inflow > bucket.rate {
 			return &buckets[index]
 		}
 	}
 	return nil
 }
 
+// exceedsStoreFill reports whether the level of a bucket of StoreSpace is above the part fill of a finite size.
 func (h *serviceHistory) exceedsStoreFill(buckets *bucketSet, fill float64) bool {
-	return h.exceedsFill(buckets, StoreSpace, fill)
-}
-
-// exceedsFill reports whether the level of a bucket of resource is above the part fill of a finite size.
-func (h *serviceHistory) exceedsFill(buckets *bucketSet, resource Resource, fill float64) bool {
 	for index, bucket := range buckets {
-		if bucket.resource == resource && !math.IsInf(bucket.size, 1) && h.Levels[index] > fill*bucket.size {
+		if bucket.resource == StoreSpace && !math.IsInf(bucket.size, 1) && h.Levels[index] > fill*bucket.size {
 			return true
 		}
 	}

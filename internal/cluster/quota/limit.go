@@ -3,7 +3,6 @@ package quota
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"flowdedup/internal/platform/model"
 )
@@ -13,6 +12,9 @@ const (
 	MaxLimitCount = 128
 	// maxNameSize is the length to which summaries cut a service's name.
 	maxNameSize = 256
+	// SharedQuotaName stands in reports and limits for all services beyond a node's bound on names.
+	SharedQuotaName = "*"
+	traceNamePrefix = "trace "
 )
 
 // NormalizeName returns the key of a service.name in reports and limits.
@@ -20,20 +22,12 @@ func NormalizeName(name string) string {
 	return strings.ToValidUTF8(name[:min(len(name), maxNameSize)], "")
 }
 
-// GetNamePattern returns the pseudo-service that stands for name in a flood of unique names. It keeps the words that
-// precede both the first digit and the last word: "cart-job-*" for "cart-job-7f9c-xk2" and for "cart-job-abc".
-func GetNamePattern(name string) string {
-	if index := strings.IndexAny(name, "0123456789"); index >= 0 {
-		name = name[:index]
-	}
-	return name[:strings.LastIndexAny(name, "-_.:/@ ")+1] + "*"
-}
+// FormatTraceName returns the name that stands in reports and limits for the spans of a constant trace ID, whichever
+// services send them.
+func FormatTraceName(id model.TraceID) string { return traceNamePrefix + id.String() }
 
-// IsNamedBy reports whether the limit with the key limitName can apply to the service.name serviceName.
-func IsNamedBy(serviceName, limitName string) bool {
-	name := NormalizeName(serviceName)
-	return name == limitName || strings.HasSuffix(limitName, "*") && GetNamePattern(name) == limitName
-}
+// IsNamedBy reports whether limitName is the key of the limit of the service.name serviceName.
+func IsNamedBy(serviceName, limitName string) bool { return NormalizeName(serviceName) == limitName }
 
 // Mode tells who has set a Limit, and how.
 type Mode string
@@ -66,23 +60,16 @@ type Limit struct {
 	// AdmittedShare is the part of the time in which the service's spans are accepted.
 	AdmittedShare  float64 `cbor:",omitempty"`
 	SpansPerSecond float64 `cbor:",omitempty"`
-	// ExcessSpanCount is the number of accepted spans that SpansPerSecond has yet to pay off.
-	ExcessSpanCount float64 `cbor:",omitempty"`
-	// UnusedSpanCount is the number of further spans that SpansPerSecond has allowed. Both counts are as of CountedAt.
-	UnusedSpanCount float64    `cbor:",omitempty"`
+	// ExcessSpanCount is the number of accepted spans that SpansPerSecond had yet to pay off at CountedAt.
+	ExcessSpanCount float64    `cbor:",omitempty"`
 	CountedAt       model.Time `cbor:",omitempty"`
-	// BacklogTime is the longest time from the end of a span to its arrival, and ReportDelay the longest from an arrival
-	// until it was counted, up to the time that SpansPerSecond needs for the late spans. Like Delays, they cover the spans
-	// since the service last had no excess.
-	BacklogTime time.Duration   `cbor:",omitempty"`
-	ReportDelay time.Duration   `cbor:",omitempty"`
-	Delays      *DelayHistogram `cbor:",omitempty"`
 
 	// These fields belong to an Automatic limit. Its cause is present while the cause's signal reaches Threshold.
-	// With the cause Backlog, it applies to delays from BacklogTime on, and Threshold is the fill of Resource to wait for.
 	Resource  Resource `cbor:",omitempty"`
 	Cause     Cause    `cbor:",omitempty"`
 	Threshold float64  `cbor:",omitempty"`
+	// BurstFill is the part of Resource that the traffic which started the limit would fill before another limit applies.
+	BurstFill float64 `cbor:",omitempty"`
 }
 
 // IsActive reports whether l exists and rejects spans.
@@ -91,16 +78,7 @@ func (l *Limit) IsActive() bool { return l != nil && l.AdmittedShare < 1 }
 // HasFixedRate reports whether l exists and is a Fixed limit above zero.
 func (l *Limit) HasFixedRate() bool { return l != nil && l.Mode == Fixed && l.SpansPerSecond > 0 }
 
-// IsForBacklog reports whether l exists and has the cause Backlog. Clients must retry the spans that it refuses.
-func (l *Limit) IsForBacklog() bool { return l != nil && l.Cause == Backlog }
-
-// AppliesToDelay reports whether l is active for spans that arrive delay after their end.
-func (l *Limit) AppliesToDelay(delay time.Duration) bool {
-	return l.IsActive() && (!l.IsForBacklog() || delay >= l.BacklogTime)
-}
-
-// isAutomatic is false for the cause Backlog, because nodes do not measure the spans that it refuses.
-func (l *Limit) isAutomatic() bool { return l != nil && l.Mode == Automatic && !l.IsForBacklog() }
+func (l *Limit) isAutomatic() bool { return l != nil && l.Mode == Automatic }
 
 // GetReason returns why the service's spans are rejected, or "" unless IsActive.
 func (l *Limit) GetReason() string {

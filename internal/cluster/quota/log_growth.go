@@ -30,16 +30,15 @@ func (h *logHistory) addInterval(latest logInterval, holdSeconds float64) {
 	*h = intervals
 }
 
-// predictGrowth returns the ratio of the logs' peak size to their current one if usualRate bytes a second follow, and
-// that of their final size.
-func (h *logHistory) predictGrowth(usualRate float64) (peakRatio, finalRatio float64) {
+// predictGrowth returns the ratio of the logs' peak size to their current one if usualRate bytes a second follow.
+func (h *logHistory) predictGrowth(usualRate float64) float64 {
 	var size, growth, maxGrowth float64
 	for _, interval := range *h {
 		size += interval.bytes
 		growth += usualRate*interval.seconds - interval.bytes
 		maxGrowth = max(maxGrowth, growth)
 	}
-	return 1 + maxGrowth/max(size, 1), 1 + growth/max(size, 1)
+	return 1 + maxGrowth/max(size, 1)
 }
 
 // updateLogGrowth sets p.logGrowth. A new leader assumes the usual rate since the cluster's first span.
@@ -53,5 +52,5 @@ func (p *Policy) updateLogGrowth(elapsedSeconds, holdSeconds float64) {
 		p.logged = logHistory{{holdSeconds - usedSeconds, 0}, {usedSeconds, usedSeconds * usualRate}}
 	}
 	p.logged.addInterval(logInterval{elapsedSeconds, p.total.latest[Bytes] * elapsedSeconds}, holdSeconds)
-	p.logGrowth, p.usualLogRatio = p.logged.predictGrowth(usualRate)
+	p.logGrowth = p.logged.predictGrowth(usualRate)
 }

@@ -1,10 +1,10 @@
 package quota
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -19,6 +19,8 @@ const (
 	maxTrackedServices = 4096
 	// maxSpaceFill is the used part at which the logs or the memory count as full.
 	maxSpaceFill = 0.9
+	// usualRateFactor is the growth up to which a service gets no limit for LogSpace or AssemblyMemory.
+	usualRateFactor = 2
 )
 
 // Input is the state of the cluster at one step of a Policy.
@@ -30,8 +32,6 @@ type Input struct {
 	Cursor model.Time
 	// IsStoringBehind is true while storing, and not assembly, delays decisions by more than a transient does.
 	IsStoringBehind bool
-	// CanDeferBacklogs is true if every node knows the cause Backlog.
-	CanDeferBacklogs bool
 	// Snapshot is the last result of UpdateLimits on any leader, or nil.
 	Snapshot *Snapshot
 	// Report is the sum over the live nodes.
@@ -50,8 +50,8 @@ type Policy struct {
 	// fullestLog follows the highest LogFill of any node.
 	fullestLog fillTrend
 	logged     logHistory
-	// logGrowth and usualLogRatio are the latest results of logged.predictGrowth.
-	logGrowth, usualLogRatio float64
+	// logGrowth is the latest result of logged.predictGrowth.
+	logGrowth float64
 	// baselineWeight is the baseline that a constant rate of 1 since the cluster's first span would have by now.
 	baselineWeight float64
 }
@@ -60,6 +60,7 @@ type Policy struct {
 func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	if p.services == nil {
 		p.restoreSnapshot(input.Snapshot, input.Time)
+		deleteVersion5Limits(limits)
 	}
 	elapsed, buckets := min(input.Time.Sub(p.updatedAt), recentTime), getBuckets(input)
 	p.updatedAt = input.Time
@@ -70,15 +71,14 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 	previousWeight := p.baselineWeight
 	isFilling := p.log.isFullWithin(input.Settings.Window+input.Settings.Lookback) ||
 		p.memory.isFullWithin(input.Settings.Window)
-	p.total.updateAverages(elapsed, previousWeight, isFilling, true)
+	p.total.updateAverages(elapsed, previousWeight, isFilling, false)
 	if previousWeight > 0 || p.total.latest[Spans] > 0 {
 		p.baselineWeight += (1 - previousWeight) * elapsed.Seconds() / baselineTime.Seconds()
 	}
 	p.updateLogGrowth(elapsed.Seconds(), (input.Settings.Window + input.Settings.Lookback).Seconds())
 	names := slices.Sorted(maps.Keys(p.services))
 	for _, name := range names {
-		p.services[name].updateAverages(elapsed, previousWeight, isFilling, !limits[name].isAutomatic())
-		p.updateBacklogs(p.services[name], elapsed)
+		p.services[name].updateAverages(elapsed, previousWeight, isFilling, limits[name].isAutomatic())
 	}
 	p.constantIDGroup = p.sumConstantIDGroup(names)
 	for _, name := range names {
@@ -98,33 +98,16 @@ func (p *Policy) UpdateLimits(input Input, limits map[string]*Limit) *Snapshot {
 				}
 				limits[name] = adaptFixedLimit(limit, history.recent[Spans], input.Report.Deliveries[name], input.Time)
 			}
-		case limit.IsForBacklog():
-			history.updateTimelyExcess(limit, elapsed)
-			if limits[name] = p.updateBacklogLimit(input, name, limit, buckets); limits[name] == nil {
-				delete(limits, name)
-			}
 		case p.hasEnded(input, limit, history, buckets):
 			delete(limits, name)
 			history.resetLevels(buckets)
 		}
-		p.setRejected(history, limits[name].isAutomatic())
+		history.IsRejected = limits[name].isAutomatic()
 	}
 	if input.Snapshot != nil && input.Time.Sub(input.Snapshot.Time) < recentTime {
 		return input.Snapshot
 	}
 	return p.takeSnapshot(buckets)
-}
-
-// setRejected keeps the baseline of a service out of the total while an automatic limit rejects it.
-func (p *Policy) setRejected(history *serviceHistory, isRejected bool) {
-	for measure, rate := range history.Baseline {
-		if isRejected && !history.IsRejected {
-			p.total.Baseline[measure] -= rate
-		} else if !isRejected && history.IsRejected {
-			p.total.Baseline[measure] += rate
-		}
-	}
-	history.IsRejected = isRejected
 }
 
 // trackServices sets the latest sample of each history, and deletes the histories of idle services.
@@ -151,7 +134,7 @@ func (p *Policy) trackServices(input Input, limits map[string]*Limit) {
 		if history := p.services[name]; history != nil {
 			history.latest = *rates
 		}
-		if limit := limits[name]; limit != nil && !limit.IsForBacklog() {
+		if limit := limits[name]; limit != nil {
 			p.total.latest.Add(rates, limit.AdmittedShare-1)
 		}
 	}
@@ -177,53 +160,64 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 	history := p.services[name]
 	startLimit := func(resource Resource, causes ...Cause) *Limit {
 		cause := findCause(&history.recent, causes...)
-		if name == GetNamePattern(name) {
+		if name == SharedQuotaName && cause == UniqueNames {
 			cause = UniqueServiceNames
 		}
 		return &Limit{
 			Mode: Automatic, Since: input.Time, Resource: resource, Cause: cause,
 			Threshold: cause.getSignal(&history.recent) / 2,
+			BurstFill: max(p.getFullestTrend(resource).slope, 0) * 2 * recentTime.Seconds(),
 		}
 	}
-	isBacklog := input.CanDeferBacklogs && name != GetNamePattern(name) && history.backlogs[Spans].explainsExcess()
-	if bucket := history.findOverflow(buckets, isBacklog); bucket != nil {
+	if bucket := history.findOverflow(buckets); bucket != nil {
 		return startLimit(bucket.resource, bucket.causes...)
 	}
 	for _, offense := range offenseTable {
-		if !p.isShort(input, offense.resource, history.backlogs[offense.measure].explainsExcess()) {
+		if !p.isShort(input, offense.resource) || !p.isAboutToFill(offense.resource) {
 			continue
 		}
 		isInGroup := offense.cause == ConstantTraceID && p.isInConstantIDGroup(history)
 		if p.isOffender(input, history, offense.measure, offense.cause) ||
 			isInGroup && p.isOffender(input, &p.constantIDGroup, offense.measure, offense.cause) {
-			if name != GetNamePattern(name) {
-				if limit := p.startBacklogLimit(input, history, offense.resource, offense.measure); limit != nil {
-					return limit
-				}
-			}
 			return startLimit(offense.resource, offense.cause)
 		}
-	}
-	// A deferrable overflow comes last, because its limit ends even if the logs or the memory are full.
-	if bucket := history.findOverflow(buckets, false); bucket != nil {
-		return cmp.Or(p.startBacklogLimit(input, history, StoringTime, Spans), startLimit(StoringTime, bucket.causes...))
 	}
 	return nil
 }
 
-// isShort reports whether storing lags, or the logs or the open traces are about to fill their space. It looks ahead
-// by half of the time for which they hold a span. A backlog ends by itself, so with isBacklog the space must also
-// be short if the usual traffic follows after the time that a limit needs to apply.
-func (p *Policy) isShort(input Input, resource Resource, isBacklog bool) bool {
-	if resource != LogSpace && resource != AssemblyMemory {
+// isShort reports whether storing lags, or the logs or the open traces are on course to fill their space. It looks
+// ahead by half of the time for which they hold a span.
+func (p *Policy) isShort(input Input, resource Resource) bool {
+	switch resource {
+	case LogSpace:
+		return p.log.isShort((input.Settings.Window + input.Settings.Lookback) / 2)
+	case AssemblyMemory:
+		return p.memory.isShort(input.Settings.Window / 2)
+	default:
 		return input.IsStoringBehind
 	}
-	trend, backlogTrend, lookahead := p.memory, p.memory, input.Settings.Window/2
+}
+
+// isAboutToFill reports whether some node would fill LogSpace or AssemblyMemory if the current traffic lasted for the
+// time that a limit needs to apply, and the usual traffic followed. A burst that fits is thus never limited.
+func (p *Policy) isAboutToFill(resource Resource) bool {
+	trend := p.getFullestTrend(resource)
 	if resource == LogSpace {
-		trend, backlogTrend, lookahead = p.log, p.fullestLog, (input.Settings.Window+input.Settings.Lookback)/2
-		backlogTrend.fill *= p.logGrowth
+		trend.fill *= p.logGrowth
 	}
-	return trend.isShort(lookahead) && (!isBacklog || backlogTrend.isFullWithin(recentTime))
+	return trend.isFullWithin(recentTime)
+}
+
+// getFullestTrend returns zero unless resource is LogSpace or AssemblyMemory.
+func (p *Policy) getFullestTrend(resource Resource) fillTrend {
+	switch resource {
+	case LogSpace:
+		return p.fullestLog
+	case AssemblyMemory:
+		return p.memory
+	default:
+		return fillTrend{}
+	}
 }
 
 // isOffender reports whether a service shows cause, and has grown twice as much as the others in measure. If many
@@ -273,7 +267,7 @@ func (p *Policy) isInConstantIDGroup(history *serviceHistory) bool {
 // sumConstantIDGroup returns the recent rates and the baseline of the services for which isInConstantIDGroup is true.
 func (p *Policy) sumConstantIDGroup(names []string) (sum serviceHistory) {
 	for _, name := range names {
-		if history := p.services[name]; p.isInConstantIDGroup(history) {
+		if history := p.services[name]; p.isInConstantIDGroup(history) && !strings.HasPrefix(name, traceNamePrefix) {
 			sum.recent.Add(&history.recent, 1)
 			for measure, rate := range history.Baseline {
 				sum.Baseline[measure] += rate
@@ -299,7 +293,10 @@ func (p *Policy) hasEnded(input Input, limit *Limit, history *serviceHistory, bu
 	if input.Cursor.Sub(limit.Since) < recentTime {
 		return false // The flood's accepted traces would be charged after the reset, and start another limit.
 	}
-	return input.Time.Sub(history.causeSeenAt).Seconds() > quietSeconds ||
+	// Only spans without the cause show that it has ended. Otherwise clients may be holding back another burst.
+	mayBurst := limit.Cause == SpanRate || history.latest[Spans] == 0
+	hasRoom := !mayBurst || p.getFullestTrend(limit.Resource).fill+limit.BurstFill < maxSpaceFill
+	return input.Time.Sub(history.causeSeenAt).Seconds() > quietSeconds && hasRoom ||
 		input.Time.Sub(limit.Since) > retestTime && p.canRetest(input, limit, history, buckets)
 }
 
@@ -309,7 +306,7 @@ func (p *Policy) canRetest(input Input, limit *Limit, history *serviceHistory, b
 		// A retest of NewFlows stores a window of the flood for the whole retention, so there is only one.
 		return !history.exceedsStoreFill(buckets, 0) || limit.Cause == NewFlows && history.ResetCount == 0
 	}
-	return !p.isShort(input, limit.Resource, false) && !slices.ContainsFunc(buckets[:], func(bucket leakyBucket) bool {
+	return !p.isShort(input, limit.Resource) && !slices.ContainsFunc(buckets[:], func(bucket leakyBucket) bool {
 		return bucket.resource == limit.Resource && history.recent[bucket.measure] > bucket.rate
 	})
 }

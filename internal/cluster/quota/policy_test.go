@@ -30,6 +30,8 @@ type testCluster struct {
 	storedBytes  float64
 
 	areLinksBehind bool
+	// limitDelay is the time until the nodes apply a limit.
+	limitDelay time.Duration
 }
 
 func newTestCluster() *testCluster {
@@ -54,10 +56,11 @@ func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 		for name, rates := range c.services {
 			report.Services[name] = new(*rates)
 			report.Total.Add(rates, 1)
-			if limit := c.limits[name]; limit == nil || limit.IsForBacklog() { // Nodes report no refused backlog.
+			if limit := c.limits[name]; limit == nil || c.now.Sub(limit.Since) < c.limitDelay {
 				accepted.Add(rates, 1)
 			} else {
 				accepted.Add(rates, limit.AdmittedShare)
+				report.Deliveries.Add(name, Delivery{SpanCount: int(rates[Spans] * limit.AdmittedShare), FirstArrival: c.now})
 			}
 			if name != "flood" {
 				accepted[NewStoredBytes] -= rates[NewStoredBytes]
@@ -72,7 +75,7 @@ func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 		maxFill = max(maxFill, report.LogFill, report.MemoryFill)
 		c.snapshot = c.policy.UpdateLimits(Input{
 			Time: c.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute},
-			Retention: 7 * 24 * time.Hour, Report: report, Snapshot: c.snapshot, CanDeferBacklogs: true,
+			Retention: 7 * 24 * time.Hour, Report: report, Snapshot: c.snapshot,
 			Cursor: c.now.Add(-time.Duration(delay) * time.Second), IsStoringBehind: c.storingDelay > 10,
 		}, c.limits)
 	}
@@ -89,14 +92,15 @@ func TestOnlyTheFloodIsLimitedUntilItsCauseEnds(t *testing.T) {
 		HubOfLinks:      {Spans: 200_000, Bytes: 1e6, HubLinks: 200_000},
 		SpanRate:        {Spans: 2_000_000, Bytes: 1e6},
 	} {
-		for _, warmUpTime := range []time.Duration{time.Minute, 2 * time.Hour} {
+		for index, warmUpTime := range []time.Duration{time.Minute, 2 * time.Hour, time.Minute, 2 * time.Hour} {
 			cluster := newTestCluster()
+			cluster.limitDelay = time.Duration(index/2) * 2 * time.Second
 			cluster.runFor(warmUpTime)
 			cluster.services["flood"] = &flood
 			require.Less(t, cluster.runFor(15*time.Minute), 1.0, cause)
 			require.Equal(t, []string{"flood"}, cluster.listLimited(), cause)
 			require.Equal(t, cause, cluster.limits["flood"].Cause)
-			require.Less(t, cluster.sumAccepted(NovelBytes, 900), 0.15*(1<<30))
+			require.Less(t, cluster.sumAccepted(NovelBytes, 900), 0.15*(1<<30)+flood[NovelBytes]*cluster.limitDelay.Seconds())
 
 			cluster.policy = Policy{} // The leader changes.
 			cluster.runFor(2 * time.Minute)
@@ -292,15 +296,6 @@ func TestUsuallyLargeSpansAreNotBlamedByANewLeader(t *testing.T) {
 	cluster.policy, cluster.limits = Policy{}, map[string]*Limit{}
 	cluster.runFor(time.Minute)
 	require.Empty(t, cluster.limits)
-}
-
-func TestGetNamePattern(t *testing.T) {
-	for name, expected := range map[string]string{
-		"cart-job-7f9c-xk2": "cart-job-*", "cart-job-abc": "cart-job-*", "worker12": "*", "": "*", "cart-*": "cart-*",
-		"fe80c1d2-77aa": "*", "unknown_service:tmp8": "unknown_service:*",
-	} {
-		require.Equal(t, expected, GetNamePattern(name))
-	}
 }
 
 func TestOneFullDiskIsNoShortage(t *testing.T) {

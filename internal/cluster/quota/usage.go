@@ -39,9 +39,9 @@ const (
 	NewStoredBytes
 	// RetriedSpans counts the spans of requests that the node has rejected before.
 	RetriedSpans
-	// DelaySeconds sums the time from the end of each span to its arrival. A service's first span stands for its request.
-	DelaySeconds
-	// EndedSpans counts the earlier RepeatedSpans of traces that another large trace of the service has followed.
+	// Format version 5 has the delay of the spans at this index.
+	_
+	// EndedSpans counts the earlier RepeatedSpans of traces that have ended.
 	EndedSpans
 	// ResumedSpans counts the earlier EndedSpans of trace IDs that have continued.
 	ResumedSpans
@@ -104,7 +104,8 @@ type Report struct {
 	// AreLinksBehind is true if a shard follows links far later than it stores representatives.
 	AreLinksBehind bool `cbor:"12,keyasint,omitempty"`
 	// Deliveries has amounts, not rates, so Add omits it. It must be counted once for each EndTime of a process.
-	Deliveries Deliveries `cbor:"13,keyasint,omitempty"`
+	// Format version 5 has it under the key 13, in another layout.
+	Deliveries Deliveries `cbor:"15,keyasint,omitempty"`
 	EndTime    model.Time `cbor:"14,keyasint,omitempty"`
 
 	// nodeCount is the number of calls of Add.

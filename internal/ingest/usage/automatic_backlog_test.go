@@ -2,7 +2,6 @@ package usage
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -16,22 +15,19 @@ import (
 )
 
 // logCluster models logs that hold each span for 330 s, and that the service "steady" fills to 40%. The spans of the
-// service "batch" pass through a queue, in one request for each second. Like the agent, it retries only a backlog.
+// service "batch" pass through a queue, in one request for each second. It retries every refusal.
 type logCluster struct {
 	t      *testing.T
 	meter  *Meter
 	policy quota.Policy
 	queue  [][]testSpan
 
-	clockOffset time.Duration
-	// directRate is the spans a second of "batch" that bypass the queue.
-	directRate int
 	// peerFillRatio is the LogFill of a second node relative to that of the receiving one.
 	peerFillRatio float64
 	// loggedCounts has the accepted spans of each past second.
-	loggedCounts  []int
-	rejectedCount int
-	maxFill       float64
+	loggedCounts []int
+	refusalCount int
+	maxFill      float64
 }
 
 func newLogCluster(t *testing.T) *logCluster {
@@ -46,25 +42,17 @@ func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
 	const steadyRate, logSeconds = 32, 330
 	state, requestCredit := c.meter.view.GetState(), 0.0
 	for range secondCount {
-		endTime := pcommon.NewTimestampFromTime(time.Now().Add(c.clockOffset))
+		endTime := pcommon.NewTimestampFromTime(time.Now())
 		span := testSpan{service: "batch", trace: uint64(endTime), endTime: endTime}
 		c.queue = append(c.queue, slices.Repeat([]testSpan{span}, spanRate))
 		recordSpans(c.t, c.meter, repeatSpan(steadyRate, "steady", 1+len(c.loggedCounts))...)
 		loggedCount := steadyRate
-		if c.directRate > 0 && recordSpans(c.t, c.meter, slices.Repeat([]testSpan{span}, c.directRate)...).HasOthers {
-			loggedCount += c.directRate
-		} else {
-			c.rejectedCount += c.directRate
-		}
 		for requestCredit += min(maxRequestRate, float64(len(c.queue))); requestCredit >= 1; requestCredit-- {
-			if rejection := recordSpans(c.t, c.meter, c.queue[0]...); rejection.HasOthers {
-				loggedCount += len(c.queue[0])
-			} else if rejection.HasBacklog {
-				requestCredit = 0
+			if !recordSpans(c.t, c.meter, c.queue[0]...).HasOthers {
+				requestCredit, c.refusalCount = 0, c.refusalCount+1
 				break
-			} else {
-				c.rejectedCount += len(c.queue[0])
 			}
+			loggedCount += len(c.queue[0])
 			c.queue = c.queue[1:]
 		}
 		time.Sleep(time.Second)
@@ -79,7 +67,7 @@ func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
 		sum.Add(&quota.Report{LogFill: report.LogFill * c.peerFillRatio})
 		state.ServiceHistory = c.policy.UpdateLimits(quota.Input{
 			Time: now, Cursor: now, Settings: state.Settings, Retention: time.Hour, Report: &sum,
-			Snapshot: state.ServiceHistory, CanDeferBacklogs: true,
+			Snapshot: state.ServiceHistory,
 		}, state.ServiceLimits)
 	}
 }
@@ -102,48 +90,30 @@ func TestBacklogAfterAnOutageStartsNoAutomaticLimit(t *testing.T) {
 			cluster.runFor(90, test.spanRate, test.drainRate)
 			require.Empty(t, cluster.queue)
 			require.Less(t, cluster.maxFill, 1.0)
-			require.Zero(t, cluster.rejectedCount, "%+v", test)
+			require.Zero(t, cluster.refusalCount, "%+v", test)
 		})
 	}
 }
 
-func TestFloodOfDelayedSpansGetsAnAutomaticLimit(t *testing.T) {
+func TestFloodIsLimitedBeforeItFillsTheLogs(t *testing.T) {
 	for name, test := range map[string]struct {
-		clockOffset             time.Duration
 		outageSeconds, spanRate int
 		maxRequestRate          float64
 	}{
-		"slow clock":      {clockOffset: -time.Hour, spanRate: 160, maxRequestRate: 1},
+		"timely":          {spanRate: 160, maxRequestRate: 1},
 		"growing queue":   {spanRate: 320, maxRequestRate: 0.25},
 		"after a backlog": {outageSeconds: 300, spanRate: 160, maxRequestRate: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newLogCluster(t)
-			cluster.clockOffset = test.clockOffset
 			cluster.runFor(1800, 16, 1)
 			cluster.runFor(test.outageSeconds, 16, 0)
 			cluster.runFor(90, 16, 20)
-			cluster.runFor(300, test.spanRate, test.maxRequestRate)
-			require.Less(t, cluster.maxFill, 0.85, name)
-			require.Equal(t, []string{"batch"}, slices.Collect(maps.Keys(cluster.meter.view.GetState().ServiceLimits)), name)
+			cluster.runFor(3600, test.spanRate, test.maxRequestRate)
+			require.Less(t, cluster.maxFill, 1.0, name)
+			require.Positive(t, cluster.refusalCount, name)
+			require.NotContains(t, cluster.meter.view.GetState().ServiceLimits, "steady", name)
 		})
-	}
-}
-
-func TestSlowClockDoesNotDelayTheLimitOfAFlood(t *testing.T) {
-	// Nodes do not report a service with a usualRate of 1, so its usual delay is unknown.
-	for _, test := range []struct{ ageSeconds, usualRate int }{{20, 16}, {20, 1}, {600, 1}} {
-		var maxFills []float64
-		for _, clockOffset := range []time.Duration{0, -time.Hour} {
-			synctest.Test(t, func(t *testing.T) {
-				cluster := newLogCluster(t)
-				cluster.clockOffset = clockOffset
-				cluster.runFor(test.ageSeconds, test.usualRate, 1)
-				cluster.runFor(300, 240, 1)
-				maxFills = append(maxFills, cluster.maxFill)
-			})
-		}
-		require.InDelta(t, maxFills[0], maxFills[1], 0.04, "%+v", test)
 	}
 }
 
@@ -165,23 +135,22 @@ func TestBacklogLeavesLogSpaceForTheUsualTraffic(t *testing.T) {
 	}
 }
 
-func TestBacklogThatExceedsTheLogsIsNotDiscarded(t *testing.T) {
+func TestBacklogThatExceedsTheLogsArrivesInBursts(t *testing.T) {
 	for _, test := range []struct {
-		spanRate, directRate, outageSeconds int
-		drainRate                           float64
-		hasNewLeaders                       bool
+		spanRate, outageSeconds int
+		drainRate               float64
+		hasNewLeaders           bool
 	}{
 		{spanRate: 16, outageSeconds: 1800, drainRate: 20},
 		{spanRate: 16, outageSeconds: 1800, drainRate: 100},
 		{spanRate: 16, outageSeconds: 1800, drainRate: 20, hasNewLeaders: true},
-		{spanRate: 8, directRate: 8, outageSeconds: 3000, drainRate: 40},
+		{spanRate: 8, outageSeconds: 3000, drainRate: 40},
 		{spanRate: 24, outageSeconds: 1200, drainRate: 40},
 		{spanRate: 32, outageSeconds: 300, drainRate: 10},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newLogCluster(t)
-				cluster.directRate = test.directRate
 				cluster.runFor(600, test.spanRate, 1)
 				cluster.runFor(test.outageSeconds, test.spanRate, 0)
 				for minute := 0; len(cluster.queue) > 0; minute++ {
@@ -191,52 +160,8 @@ func TestBacklogThatExceedsTheLogsIsNotDiscarded(t *testing.T) {
 					}
 				}
 				cluster.runFor(400, test.spanRate, test.drainRate)
-				require.Zero(t, cluster.rejectedCount)
 				require.Less(t, cluster.maxFill, 1.0)
 				require.Empty(t, cluster.meter.view.GetState().ServiceLimits)
-			})
-		})
-	}
-}
-
-// Both agents have the same outage start. The second reconnects when the first has delivered its queue.
-func TestBacklogOfASecondAgentIsNotDiscarded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := newLogCluster(t)
-		cluster.runFor(600, 16, 1)
-		cluster.runFor(1800, 16, 0)
-		for _, queue := range [][][]testSpan{cluster.queue, slices.Clone(cluster.queue)} {
-			cluster.queue = queue
-			for second := 0; len(cluster.queue) > 0; second++ {
-				require.Less(t, second, 7200)
-				cluster.runFor(1, 16, 20)
-			}
-			require.Zero(t, cluster.rejectedCount)
-		}
-		require.Less(t, cluster.maxFill, 1.0)
-	})
-}
-
-func TestFloodDuringTheLimitOfABacklogIsRejected(t *testing.T) {
-	for name, test := range map[string]struct{ spanRate, directRate, seconds int }{
-		"in the queue": {160, 0, 3600}, "from another host": {16, 160, 30},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				cluster := newLogCluster(t)
-				limits := cluster.meter.view.GetState().ServiceLimits
-				cluster.runFor(3600, 16, 1)
-				cluster.runFor(600, 16, 0)
-				cluster.runFor(40, 16, 20)
-				require.True(t, limits["batch"].IsForBacklog())
-				cluster.directRate = test.directRate
-				for second := 0; cluster.rejectedCount == 0; second++ {
-					require.Less(t, second, test.seconds)
-					cluster.runFor(1, test.spanRate, 20*16/float64(test.spanRate))
-				}
-				cluster.runFor(90, test.spanRate, 20)
-				require.Empty(t, cluster.queue)
-				require.Less(t, cluster.maxFill, 1.0)
 			})
 		})
 	}

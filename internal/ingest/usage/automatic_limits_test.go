@@ -2,7 +2,6 @@ package usage
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -17,7 +16,6 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // findLimitCause sends 100 requests of 500 spans a second to a cluster of three cores, for two minutes. It returns the
@@ -57,8 +55,9 @@ func findLimitCause(t *testing.T, nodeCount uint64, getSpan func(request uint64)
 				Time: view.GetTime(), Settings: view.GetState().Settings, Retention: time.Hour, Report: &report,
 			}, limits)
 		}
-		if limit := limits[""]; limit != nil {
-			return limit.Cause
+		if len(limits) > 0 {
+			require.Contains(t, limits, "")
+			return limits[""].Cause
 		}
 	}
 	return ""
@@ -127,12 +126,8 @@ func TestOnlyALastingTraceIDOrLinkTargetIsLimited(t *testing.T) {
 
 func TestSuccessiveLargeTracesOnDifferentNodesAreNotLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var failure error
 		getSpan := func(request uint64) testSpan { return testSpan{name: "process", trace: 1 + request/2400} }
-		if cause := findLimitCause(t, 10, getSpan); cause != "" {
-			failure = fmt.Errorf("the service is limited for its %s", cause)
-		}
-		knownissues.ExpectFailure(t, failure)
+		require.Empty(t, findLimitCause(t, 10, getSpan))
 	})
 }
 
@@ -167,48 +162,4 @@ func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
 			require.Equal(t, test.expectedNames, slices.Sorted(maps.Keys(limits)))
 		})
 	}
-}
-
-func TestUniqueServiceNamesAreLimitedByTheirPattern(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		meter, state := newTestMeter()
-		state.ServiceLimits = map[string]*quota.Limit{}
-		policy, trace := quota.Policy{}, uint64(0)
-		runSecond := func(uniqueCount int, names ...string) Rejection {
-			var spans []testSpan
-			for index := range uniqueCount {
-				names = append(names, fmt.Sprintf("job-%d-%d", trace, index))
-			}
-			for _, name := range slices.Concat(names, names) {
-				trace++
-				spans = append(spans, testSpan{service: name, name: "run", trace: trace})
-			}
-			rejection := recordSpans(t, meter, spans...)
-			time.Sleep(time.Second)
-			report := takeReport(meter)
-			report.StoreCapacity, report.CoreCount = 30<<20, 3
-			policy.UpdateLimits(quota.Input{
-				Time: meter.view.GetTime(), Cursor: meter.view.GetTime(), Settings: state.Settings, Retention: time.Hour,
-				Report: &report,
-			}, state.ServiceLimits)
-			return rejection
-		}
-		for range 4 {
-			runSecond(1400, "job-scheduler")
-		}
-		require.Empty(t, state.ServiceLimits, "the services of a cold start are no flood")
-		for range 5 {
-			runSecond(1400, "job-scheduler")
-		}
-		rejection := runSecond(100, "job-scheduler", "newcomer")
-		require.Len(t, rejection.Services, 101)
-		require.False(t, rejection.Services["job-scheduler"] || rejection.Services["newcomer"])
-		require.Equal(t,
-			[]string{`service "job-*" is limited: its unique service names would exhaust the cluster's store space`},
-			rejection.Reasons)
-		for range 8 {
-			runSecond(0, "job-scheduler", "job")
-		}
-		require.Empty(t, state.ServiceLimits)
-	})
 }

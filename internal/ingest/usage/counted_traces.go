@@ -35,8 +35,8 @@ type countedTrace struct {
 func (t *countedTrace) hasResumed() bool { return t.lateSpanCount > maxUsualTraceSpans }
 
 // countedTraces follows the trace IDs for which one service has been charged quota.RepeatedSpans. A trace has ended
-// once another ID is first charged, if it had no span in the second half of that ID's requests. Concurrent IDs thus add
-// up, but successive ones do not. An ID that has resumed is charged its excess again.
+// once it is idle, or once another ID is first charged if it had no span in the second half of that ID's requests.
+// Concurrent IDs thus add up, but successive ones do not. An ID that has resumed is charged its excess again.
 type countedTraces struct {
 	traces []countedTrace
 	// endedSpanCount is the balance of ended minus resumed spans that takeCorrections has not returned.
@@ -46,7 +46,8 @@ type countedTraces struct {
 func (c *countedTraces) addRun(run repeatedRun, requestNumber uint64) {
 	index := slices.IndexFunc(c.traces, func(trace countedTrace) bool { return trace.id == run.id })
 	if index < 0 {
-		if c.endIdleTraces((run.firstRequest + requestNumber) / 2); len(c.traces) == maxCountedTraces {
+		c.endPrecedingTraces((run.firstRequest + requestNumber) / 2)
+		if len(c.traces) == maxCountedTraces {
 			return
 		}
 		index, c.traces = len(c.traces), append(c.traces, countedTrace{repeatedRun: repeatedRun{id: run.id}})
@@ -65,15 +66,12 @@ func (c *countedTraces) addRun(run repeatedRun, requestNumber uint64) {
 	trace.lastRequest, trace.chargedAt = requestNumber, now
 }
 
-// endIdleTraces ends the traces without a span after lastRequest. If traces is full, it deletes the least recent one.
-func (c *countedTraces) endIdleTraces(lastRequest uint64) {
+// endPrecedingTraces ends the traces without a span after lastRequest. If traces is full, it deletes the least recent one.
+func (c *countedTraces) endPrecedingTraces(lastRequest uint64) {
 	oldestIndex := -1
 	for index := range c.traces {
 		if trace := &c.traces[index]; trace.lastRequest <= lastRequest {
-			if !trace.hasResumed() {
-				c.endedSpanCount += trace.spanCount
-				trace.spanCount, trace.hasEnded = 0, true
-			}
+			c.endTrace(trace)
 			if oldestIndex < 0 || trace.lastRequest < c.traces[oldestIndex].lastRequest {
 				oldestIndex = index
 			}
@@ -81,6 +79,22 @@ func (c *countedTraces) endIdleTraces(lastRequest uint64) {
 	}
 	if len(c.traces) == maxCountedTraces && oldestIndex >= 0 {
 		c.traces = slices.Delete(c.traces, oldestIndex, oldestIndex+1)
+	}
+}
+
+// endIdleTraces ends the traces without a span in the last maxUsualTraceTime, whose successors can go to other nodes.
+func (c *countedTraces) endIdleTraces(now time.Time) {
+	for index := range c.traces {
+		if now.Sub(c.traces[index].chargedAt) > maxUsualTraceTime {
+			c.endTrace(&c.traces[index])
+		}
+	}
+}
+
+func (c *countedTraces) endTrace(trace *countedTrace) {
+	if !trace.hasResumed() {
+		c.endedSpanCount += trace.spanCount
+		trace.spanCount, trace.hasEnded = 0, true
 	}
 }
 

@@ -58,7 +58,11 @@ func (m *Meter) advanceCountInterval() {
 	start := m.view.GetTime().Truncate(countInterval)
 	if m.countedAt != 0 && start > m.countedAt {
 		for hash, known := range m.services {
-			if known.counts = [2]Counts{1: known.counts[0]}; known.sumCounts().getSum() == 0 {
+			if known.counts[0].getSum() > 0 {
+				known.activeAt = start
+			}
+			known.counts = [2]Counts{1: known.counts[0]}
+			if start.Sub(known.activeAt) > nameExpiry {
 				delete(m.services, hash)
 			}
 		}

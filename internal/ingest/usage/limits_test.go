@@ -13,7 +13,6 @@ import (
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // runPolicy calls sendSpans ten times a second for secondCount seconds, and runs a step of policy after each.
@@ -82,22 +81,6 @@ func TestHostsWithAConstantTraceIDEachAreCounted(t *testing.T) {
 	}
 }
 
-func TestServiceNamesThatLastAFewRequestsAreChargedToTheirPattern(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const requestsPerName, nameCount = 4, 1000
-		meter, _ := newTestMeter()
-		for number := range (maxUsualNameCount + 2*nameCount) * requestsPerName {
-			if number == (maxUsualNameCount+nameCount)*requestsPerName {
-				takeRates(meter)
-			}
-			recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number/requestsPerName), trace: uint64(1 + number)})
-		}
-		rates := takeRates(meter)
-		require.Len(t, rates, 1)
-		require.GreaterOrEqual(t, int(rates["job-*"][quota.Spans]), nameCount*requestsPerName*9/10)
-	})
-}
-
 func TestRetriesDoNotKeepALimitOfTheSpanRate(t *testing.T) {
 	for _, isRetried := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -136,25 +119,6 @@ func TestFixedLimitHoldsForBurstsAndAcrossLeaders(t *testing.T) {
 	}
 }
 
-func TestLimitOfAPatternAcceptsANameThatLasts(t *testing.T) {
-	for requestsPerName, rejectedSeconds := range map[int]int{1: 1, 3: 10} {
-		synctest.Test(t, func(t *testing.T) {
-			meter, state := newTestMeter()
-			for number := range (maxUsualNameCount + 100) * requestsPerName {
-				recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number/requestsPerName), trace: uint64(1 + number)},
-					testSpan{service: "job-9998", trace: uint64(1 + number)})
-			}
-			state.ServiceLimits = map[string]*quota.Limit{"job-*": {Mode: quota.Automatic}}
-			for second := range 15 {
-				require.True(t, recordSpans(t, meter, repeatSpan(1, "job-9998", 1+second)...).HasOthers)
-				isAccepted := recordSpans(t, meter, repeatSpan(1, "job-9999", 1+second)...).HasOthers
-				require.Equal(t, second >= rejectedSeconds, isAccepted, "second %d", second)
-				time.Sleep(time.Second)
-			}
-		})
-	}
-}
-
 func TestEachServiceOfASharedTraceIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const serviceCount = 100
@@ -166,37 +130,35 @@ func TestEachServiceOfASharedTraceIsReported(t *testing.T) {
 			}
 			rates = takeRates(meter)
 		}
-		require.Len(t, rates, serviceCount)
+		require.Len(t, rates, serviceCount+1)
+		require.Equal(t, 10*serviceCount, int(rates[quota.FormatTraceName(model.TraceID(newTraceID(1)))][quota.Spans]))
 	})
 }
 
-func TestServiceNamesThatLastAMinuteAreChargedToTheirPattern(t *testing.T) {
+// Assembly has memory for 20 million spans, and holds each for 30 s. The trace has a million spans a second.
+func TestOneTraceOfHundredsOfServicesIsLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const requestsPerName, nameCount = 4, maxUsualNameCount + 1
-		meter, _ := newTestMeter()
-		var rates map[string]*quota.Usage
-		for generation := range 2 {
-			for number := range nameCount * requestsPerName {
-				name := fmt.Sprint("job-", generation*nameCount+number%nameCount)
-				recordSpans(t, meter, testSpan{service: name, trace: uint64(1 + number)})
-				time.Sleep(time.Minute / (nameCount * requestsPerName))
+		const serviceCount, spanCount = 200, 5000
+		meter, state := newTestMeter()
+		state.Settings.Window = 30 * time.Second
+		state.ServiceLimits = map[string]*quota.Limit{"exempt": {Mode: quota.Unlimited, AdmittedShare: 1}}
+		var batches []*summary.Batch
+		for index := range serviceCount {
+			batches = append(batches, scanRequest(t, encodeSpans(t, repeatSpan(spanCount, fmt.Sprint("job", index), 1)...)))
+		}
+		acceptedCount := 0
+		runPolicy(meter, new(quota.Policy), 60, func(tick int) {
+			for _, batch := range batches[tick%10*serviceCount/10:][:serviceCount/10] {
+				if meter.RecordRequest(nil, batch).HasOthers {
+					acceptedCount += spanCount
+				}
 			}
-			rates = takeRates(meter)
-		}
-		var failure error
-		if count := int(rates["job-*"][quota.Spans] * time.Minute.Seconds()); count < nameCount*requestsPerName*9/10 {
-			failure = fmt.Errorf("a limit can apply to only %d of %d spans", count, nameCount*requestsPerName)
-		}
-		knownissues.ExpectFailure(t, failure)
-	})
-}
-
-func TestEvictionKeepsTheUsageOfAPattern(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		meter, _ := newTestMeter()
-		for number := range 2 * maxServiceCount {
-			recordSpans(t, meter, testSpan{service: fmt.Sprint("job-", number), trace: 1})
-		}
-		require.InEpsilon(t, 2*maxServiceCount-maxUsualNameCount, takeRates(meter)["job-*"][quota.Spans], 0.01)
+			for _, span := range []testSpan{{service: "exempt", trace: 1}, {service: "small", trace: 2}} {
+				require.True(t, recordSpans(t, meter, span).HasOthers, span.service)
+			}
+		})
+		require.Less(t, acceptedCount, 20_000_000)
+		require.Equal(t, []string{"trace 00000000000000000000000000000001"}, state.ListLimitedServices())
+		require.True(t, recordSpans(t, meter, testSpan{service: "job0", trace: 3}).HasOthers)
 	})
 }

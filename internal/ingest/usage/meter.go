@@ -4,9 +4,7 @@ package usage
 
 import (
 	"cmp"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
@@ -19,12 +17,11 @@ import (
 const (
 	// rateInterval is the least time over which a report's rates are measured.
 	rateInterval = time.Second
-	// maxServiceCount bounds the services of a Meter. Beyond it, at least the less active half is forgotten.
-	maxServiceCount = 16 << 10
-	// Once a node has seen maxUsualNameCount service names, each further one is charged to its pattern until it recurs.
-	maxUsualNameCount = maxServiceCount / 2
-	// Once as many names have recurred too, a further one is charged to its pattern until it recurs after minNameAge.
-	minNameAge = 10 * time.Second
+	// maxServiceCount bounds the service names of a Meter. Further ones share the quota quota.SharedQuotaName.
+	maxServiceCount = 1 << 16
+	// nameExpiry is the idle time after which a name leaves room for another. It is long, because each name that a flood
+	// of unique ones gets into the table evades the limits.
+	nameExpiry = 24 * time.Hour
 )
 
 // service is the state of one service on this node.
@@ -41,40 +38,29 @@ type service struct {
 	// lookupCredit is the number of further spans whose labels are all looked up. isAheadOfPace makes it unbounded.
 	lookupCredit  int
 	isAheadOfPace bool
-	// hasRecurred is true once two different requests have had the name, subject to minNameAge.
-	hasRecurred bool
-	// firstSeenAt is zero if the name was known before this entry was created.
-	firstSeenAt time.Time
+	// activeAt is the end of the last count interval in which the service had spans, or the time of its first span.
+	activeAt model.Time
 }
-
-// getActivity includes usage, because the accepted spans of a pattern are in the counts of its names.
-func (s *service) getActivity() uint64 { return s.sumCounts().getSum() + uint64(s.usage[quota.Spans]) }
 
 // Meter is safe for concurrent use.
 type Meter struct {
 	view    metadata.View
 	network *transport.Transport
 	stored  storedSampler
-	// hasChargedPattern is reset by needsRecurredNames.
-	hasChargedPattern atomic.Bool
 
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
 	offers   []offer
 	// requestNumber counts the offered requests.
 	requestNumber uint64
-	// recurredNameCount is the number of distinct names that have recurred.
-	recurredNameCount int
-	nameFormats       nameFormatCounts
 	// largeTraces finds the constant IDs of which none has most spans of its service, as when each host has its own.
 	linkTargets, largeTraces frequentIDs
 
 	offeredLabels, storedLabels *noveltyTable
-	// unlisted stands for the services that were evicted or found no room. Its name is that of no limit.
-	unlisted   service
-	measuredAt time.Time
-	// deliveries has the amounts since measuredAt.
-	deliveries quota.Deliveries
+	measuredAt                  time.Time
+	// constantTraces and deliveries have the amounts since measuredAt. The keys of the first are quota.FormatTraceName.
+	constantTraces map[string]*quota.Usage
+	deliveries     quota.Deliveries
 	// report is immutable.
 	report *quota.Report
 	// countedAt is the start of the current count interval.
@@ -87,47 +73,28 @@ func NewMeter(view metadata.View, network *transport.Transport, tableBudget int6
 	m := &Meter{
 		view: view, network: network, services: map[summary.ServiceHash]*service{},
 		offeredLabels: newNoveltyTable(tableBudget / 3), storedLabels: newNoveltyTable(tableBudget / 3),
-		measuredAt: time.Now(), report: &quota.Report{}, unlisted: service{name: "\xff", hasRecurred: true},
+		measuredAt: time.Now(), report: &quota.Report{}, constantTraces: map[string]*quota.Usage{},
 	}
 	m.stored.fingerprints = newNoveltyTable(tableBudget / 3)
 	if network != nil {
 		countsMethod.Handle(network, m.handleCounts)
-		recurredNamesMethod.Handle(network, m.handleRecurredNames)
 	}
 	return m
 }
 
-// getService requires mutex. Once one request has filled the table, its further services count as unlisted.
+// getService requires mutex. It returns the shared quota for a new name if the table is full, unless the name has a
+// limit.
 func (m *Meter) getService(described summary.Service) *service {
-	known := m.services[described.Hash]
-	if known == nil {
-		name := quota.NormalizeName(described.Name)
-		if len(m.services) >= 2*maxServiceCount && m.view.GetState().ServiceLimits[name] == nil {
-			return &m.unlisted
-		}
-		known = &service{name: name, lookupCredit: 1}
-		m.services[described.Hash] = known
+	if known := m.services[described.Hash]; known != nil {
+		return known
 	}
-	return known
-}
-
-// evictServices requires mutex. It keeps the services that have a limit.
-func (m *Meter) evictServices() {
-	if len(m.services) <= maxServiceCount {
-		return
+	name := quota.NormalizeName(described.Name)
+	if len(m.services) >= maxServiceCount && name != quota.SharedQuotaName && m.view.GetState().ServiceLimits[name] == nil {
+		return m.getService(summary.NewService(quota.SharedQuotaName))
 	}
-	activities := make([]uint64, 0, len(m.services))
-	for _, known := range m.services {
-		activities = append(activities, known.getActivity())
-	}
-	slices.Sort(activities)
-	maxEvicted, limits := activities[len(activities)-maxServiceCount/2], m.view.GetState().ServiceLimits
-	for hash, known := range m.services {
-		if known.getActivity() <= maxEvicted && limits[known.name] == nil {
-			m.unlisted.usage.Add(&known.usage, 1)
-			delete(m.services, hash)
-		}
-	}
+	added := &service{name: name, lookupCredit: 1, activeAt: m.view.GetTime()}
+	m.services[described.Hash] = added
+	return added
 }
 
 // GetReport returns the measurements of the last complete interval. The caller must not modify their maps.
@@ -136,12 +103,14 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.advanceCountInterval()
-	elapsed := time.Since(m.measuredAt)
+	now := time.Now()
+	elapsed := now.Sub(m.measuredAt)
 	if elapsed < rateInterval*9/10 { // Heartbeats are a second apart, with jitter.
 		return *m.report
 	}
-	total := m.unlisted.usage
+	var total quota.Usage
 	for _, known := range m.services {
+		known.countedTraces.endIdleTraces(now)
 		known.usage[quota.EndedSpans], known.usage[quota.ResumedSpans] = known.countedTraces.takeCorrections()
 		total.Add(&known.usage, 1)
 	}
@@ -161,8 +130,14 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 		}
 		known.usage, known.isAheadOfPace = quota.Usage{}, state.ServiceHistory.IsAheadOfPace(known.name)
 	}
+	for name, amounts := range m.constantTraces {
+		if amounts.HasRepeatedSpanShare(&total) || limits[name] != nil {
+			report.Services[name] = addRates(new(quota.Usage), *amounts)
+		}
+	}
+	clear(m.constantTraces)
 	report.EndTime, report.Deliveries, m.deliveries = m.view.GetTime(), m.deliveries, nil
-	m.report, m.unlisted.usage, m.measuredAt = report, quota.Usage{}, time.Now()
+	m.report, m.measuredAt = report, now
 	return *report
 }
 

@@ -199,28 +199,6 @@ func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 	})
 }
 
-func TestUniqueServiceNamesTakeBoundedMemory(t *testing.T) {
-	meter, state := newTestMeter()
-	for request := range 200 {
-		spans := []testSpan{{service: "healthy", trace: 1}}
-		for index := range 200 {
-			spans = append(spans, testSpan{service: fmt.Sprint(request, "-", index), trace: 1})
-		}
-		recordSpans(t, meter, spans...)
-	}
-	require.LessOrEqual(t, len(meter.services), maxServiceCount+200)
-	var spans []testSpan
-	for index := range 3 * maxServiceCount {
-		spans = append(spans, testSpan{service: fmt.Sprint(index), trace: 1})
-	}
-	state.ServiceLimits = map[string]*quota.Limit{spans[len(spans)-1].service: {Mode: quota.Fixed}}
-	require.Len(t, recordSpans(t, meter, spans...).Services, 1)
-	require.Len(t, meter.services, 2*maxServiceCount+1)
-	response, err := meter.handleCounts(t.Context(), nil)
-	require.NoError(t, err)
-	require.Equal(t, Counts{Name: "healthy", SpansAccepted: 200}, response.Services[0])
-}
-
 func TestStoredTracesAreChargedWhatTheStoreWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const traceRate, storedSize = 200, 600

@@ -1,10 +1,6 @@
 package usage
 
-import (
-	"math/bits"
-
-	"flowdedup/internal/otlp/summary"
-)
+import "math/bits"
 
 const (
 	// The largest noveltyTable has 2^20 entries in 4 MiB.
@@ -25,8 +21,6 @@ type noveltyTable struct {
 	sets [][noveltyWayCount]uint32
 	// salt is mixed into the labels, so that each value selects a set of keys of its own.
 	salt uint64
-	// novelNameCount is the number of distinct service names.
-	novelNameCount int
 }
 
 // newNoveltyTable returns a table of at most maxSize bytes.
@@ -46,22 +40,6 @@ const (
 	// ignored is above the novelty of every occurrence.
 	ignored
 )
-
-func (t *noveltyTable) addServiceName(hash summary.ServiceHash, occurrence uint64) novelty {
-	result := t.addKey(getServiceKey(hash), occurrence)
-	if result == novel {
-		t.novelNameCount++
-	}
-	return result
-}
-
-func (t *noveltyTable) addRecurringServiceName(hash summary.ServiceHash) {
-	for occurrence := range uint64(2) {
-		t.addKey(getServiceKey(hash), occurrence)
-	}
-}
-
-func getServiceKey(hash summary.ServiceHash) uint64 { return uint64(hash) * hashMultiplier }
 
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
 	set, tag := &t.sets[key&uint64(len(t.sets)-1)], uint32(key>>32)|occurrenceMask

@@ -93,7 +93,7 @@ func (m *Meter) RecordStoredTrace(
 	}
 	// A torn shape is no fault of its services, so it counts like a recurring flow: only when the store is nearly full.
 	mayBeTorn := mayBePartial && owner.novelSpanCount == 0
-	if owner.account.usage[quota.StoredBytes] += weight * float64(size); !isRecurring && !mayBeTorn {
-		owner.account.usage[quota.NewStoredBytes] += weight * float64(size)
+	if owner.usage[quota.StoredBytes] += weight * float64(size); !isRecurring && !mayBeTorn {
+		owner.usage[quota.NewStoredBytes] += weight * float64(size)
 	}
 }

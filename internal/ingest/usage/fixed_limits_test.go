@@ -15,15 +15,16 @@ import (
 
 const fixedSpanRate = 100
 
-// testAgent queues the requests of a service with a limit of fixedSpanRate, and discards the rejected ones.
+// testAgent queues the requests of a service with a limit of fixedSpanRate, and discards the refused ones unless
+// isRetrying.
 type testAgent struct {
 	t      *testing.T
 	meter  *Meter
 	policy quota.Policy
 	queue  [][]testSpan
 
-	clockOffset                  time.Duration
-	acceptedCount, rejectedCount int
+	isRetrying    bool
+	acceptedCount int
 }
 
 func newTestAgent(t *testing.T) *testAgent {
@@ -38,7 +39,7 @@ func newTestAgent(t *testing.T) *testAgent {
 // runFor queues spanRate spans a second in ten requests, and delivers up to maxRequestRate requests a second.
 func (a *testAgent) runFor(secondCount, spanRate, maxRequestRate int) {
 	runPolicy(a.meter, &a.policy, secondCount, func(int) {
-		endTime := pcommon.NewTimestampFromTime(time.Now().Add(a.clockOffset))
+		endTime := pcommon.NewTimestampFromTime(time.Now())
 		span := testSpan{service: "batch", trace: uint64(endTime), endTime: endTime}
 		if spanRate > 0 {
 			a.queue = append(a.queue, slices.Repeat([]testSpan{span}, spanRate/10))
@@ -46,71 +47,37 @@ func (a *testAgent) runFor(secondCount, spanRate, maxRequestRate int) {
 		for range min(len(a.queue), maxRequestRate/10) {
 			if recordSpans(a.t, a.meter, a.queue[0]...).HasOthers {
 				a.acceptedCount += len(a.queue[0])
-			} else {
-				a.rejectedCount += len(a.queue[0])
+			} else if a.isRetrying {
+				break
 			}
 			a.queue = a.queue[1:]
 		}
 	})
 }
 
-func TestBacklogOfAServiceBelowItsFixedLimitIsAccepted(t *testing.T) {
-	for _, outageSeconds := range []int{1, 45, 300} {
-		for _, drainRate := range []int{20, 10_000} {
-			synctest.Test(t, func(t *testing.T) {
-				agent := newTestAgent(t)
-				agent.runFor(5, 90, drainRate)
-				for _, hasNewLeader := range []bool{false, true} {
-					agent.runFor(outageSeconds, 90, 0)
-					if agent.runFor(1, 90, drainRate); hasNewLeader {
-						agent.policy = quota.Policy{}
-					}
-					agent.runFor(outageSeconds+20, 90, drainRate)
-					require.Empty(t, agent.queue)
-					require.Zero(t, agent.rejectedCount, "outage of %d s, %d requests/s", outageSeconds, drainRate)
-				}
-			})
-		}
-	}
-}
-
-func TestBacklogDoesNotRaiseTheAverageAboveAFixedLimit(t *testing.T) {
-	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+func TestBacklogOfAServiceBelowItsFixedLimitArrivesAtThatLimit(t *testing.T) {
+	for _, drainRate := range []int{20, 100} {
 		synctest.Test(t, func(t *testing.T) {
 			agent := newTestAgent(t)
-			agent.clockOffset = clockOffset
-			agent.runFor(100, 300, 0)
-			agent.runFor(200, 300, 20)
-			require.InEpsilon(t, 300*fixedSpanRate, agent.acceptedCount, 0.1)
+			agent.isRetrying = true
+			agent.runFor(300, 50, 0)
+			agent.runFor(150, 50, drainRate)
+			require.InEpsilon(t, 150*fixedSpanRate, agent.acceptedCount, 0.15)
+			agent.runFor(200, 50, drainRate)
+			require.Equal(t, 650*50, agent.acceptedCount)
 		})
 	}
 }
 
 func TestIdleTimeDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
-	for _, clockOffset := range []time.Duration{0, time.Hour, -365 * 24 * time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			agent := newTestAgent(t)
-			agent.runFor(100, 10, 0)
-			agent.runFor(500, 0, 1000)
-			agent.clockOffset, agent.acceptedCount = clockOffset, 0
-			agent.runFor(100, 300, 10)
-			require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
-		})
-	}
-}
-
-func TestOneOldSpanDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
-	for _, floodDelay := range []time.Duration{0, 15 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			agent := newTestAgent(t)
-			agent.runFor(500, 0, 0)
-			agent.clockOffset = -floodDelay
-			endTime := pcommon.NewTimestampFromTime(time.Now().Add(-time.Hour))
-			agent.queue = [][]testSpan{{{service: "batch", trace: 1, endTime: endTime}}}
-			agent.runFor(100, 500, 1000)
-			require.InEpsilon(t, (100+floodDelay.Seconds())*fixedSpanRate, agent.acceptedCount, 0.15)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		agent := newTestAgent(t)
+		agent.runFor(100, 10, 0)
+		agent.runFor(500, 0, 1000)
+		agent.acceptedCount = 0
+		agent.runFor(100, 300, 10)
+		require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
+	})
 }
 
 func TestLeaderChangeDoesNotLimitAServiceBelowItsFixedLimit(t *testing.T) {
@@ -175,7 +142,7 @@ func TestOldReportOfAResumedNodeDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T)
 		agent.runFor(500, 0, 0)
 		agent.runFor(1, 150, 1000)
 		agent.policy.UpdateLimits(quota.Input{Time: view.GetTime(), Retention: time.Hour, Report: &quota.Report{
-			Deliveries: quota.Deliveries{"batch": {SpanCount: 1, Delays: quota.DelayHistogram{1}, FirstArrival: pausedAt}},
+			Deliveries: quota.Deliveries{"batch": {SpanCount: 1, FirstArrival: pausedAt}},
 		}}, view.GetState().ServiceLimits)
 		agent.runFor(100, 500, 1000)
 		require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
