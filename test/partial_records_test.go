@@ -172,7 +172,7 @@ func TestCallerThatIsFirstStoredDuringALimitIsMarked(t *testing.T) {
 				time.Sleep(time.Second / 2)
 			}
 		}
-		floodService(5)
+		floodService(30) // The first 8 s of excess are a permitted burst.
 		c.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "unrelated"})
 		floodService(8)
 		whole := buildChain(2, harness.Span{Name: "checkout"}, harness.Span{Name: "caller"}, harness.Span{Service: "audit"})

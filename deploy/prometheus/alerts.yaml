@@ -109,14 +109,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: >-
-            Spans of {{ $labels.service }} are rejected, because {{ $labels.reason }}.
+            Spans of {{ $labels.service }} are refused, because {{ $labels.reason }}.
             Repair the service as flowdedup services says, or run flowdedup services unlimit.
           runbook: docs/service-limits.md
       - alert: FlowdedupServiceAtFixedLimit
         expr: max by (job, service, reason) (flowdedup_service_limited{mode="fixed"}) > 0
         labels: {severity: info}
         annotations:
-          summary: Spans of {{ $labels.service }} are rejected, because {{ $labels.reason }}.
+          summary: Spans of {{ $labels.service }} are refused, because {{ $labels.reason }}.
           runbook: docs/service-limits.md
       - alert: FlowdedupLateErrors
         expr: |
