@@ -186,4 +186,9 @@ func TestSpansAcceptedSurvivesCrashes(t *testing.T) {
 	}
 	cluster.WaitUntilSealed(arrival)
 	require.GreaterOrEqual(t, cluster.GetStats().SpansAccepted, uint64(len(cluster.Nodes)))
+	var spanCount uint64
+	for _, bucket := range getAPI[api.BucketList](t, cluster.Nodes[0], "/api/v1/buckets").Buckets {
+		spanCount += bucket.SpanCount
+	}
+	require.EqualValues(t, len(cluster.Nodes), spanCount, "unlike spans_accepted, span_count is exact")
 }

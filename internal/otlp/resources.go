@@ -15,4 +15,3 @@ func VisitResources(request []byte, visit func(serviceName, field []byte)) {
 		}
 	}
 }
-

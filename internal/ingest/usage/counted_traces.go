@@ -66,7 +66,7 @@ func (c *countedTraces) addRun(run repeatedRun, requestNumber uint64) {
 	trace.lastRequest, trace.chargedAt = requestNumber, now
 }
 
-// endPrecedingTraces ends the traces without a span after lastRequest. If traces is full, it deletes the least recent one.
+// endPrecedingTraces ends the traces without a span after lastRequest. If traces is full, it deletes the oldest.
 func (c *countedTraces) endPrecedingTraces(lastRequest uint64) {
 	oldestIndex := -1
 	for index := range c.traces {

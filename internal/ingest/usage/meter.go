@@ -88,8 +88,8 @@ func (m *Meter) getService(described summary.Service) *service {
 	if known := m.services[described.Hash]; known != nil {
 		return known
 	}
-	name := quota.NormalizeName(described.Name)
-	if len(m.services) >= maxServiceCount && name != quota.SharedQuotaName && m.view.GetState().ServiceLimits[name] == nil {
+	name, limits := quota.NormalizeName(described.Name), m.view.GetState().ServiceLimits
+	if len(m.services) >= maxServiceCount && name != quota.SharedQuotaName && limits[name] == nil {
 		return m.getService(summary.NewService(quota.SharedQuotaName))
 	}
 	added := &service{name: name, lookupCredit: 1, activeAt: m.view.GetTime()}
