@@ -20,13 +20,13 @@ func readChangesSince(t *testing.T, c *simcluster.Cluster, first api.Bucket, par
 	return decodePath[api.Changes](t, c, "/api/v1/changes", append(parameters, "from", api.FormatTime(first.Start))...)
 }
 
-func TestMarkedRecordOfAKnownFlowCountsForTheBaseline(t *testing.T) {
+func TestMarkedRecordCountsForTheBaseline(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		cart, pay, added := harness.Span{Name: "cart"}, harness.Span{Name: "pay"}, harness.Span{Name: "added"}
 		storeSpans(t, c, slices.Concat(buildChain(1, cart), buildChain(2, pay))...)
 		cutOffNode(c, 2)
 		time.Sleep(5 * time.Second)
-		baseline := storeSpans(t, c, slices.Concat(buildChain(3, cart), buildChain(4, pay), buildChain(5, added))...)
+		baseline := storeSpans(t, c, slices.Concat(buildChain(3, cart), buildChain(4, pay))...)
 		require.True(t, c.ReadRecords(baseline)["cart"].MayBePartial)
 		c.World.Heal()
 		time.Sleep(time.Minute)
@@ -105,7 +105,7 @@ func TestFlowWithAnExternalParentIsAChangeAfterAFragment(t *testing.T) {
 	})
 }
 
-func TestFragmentIsPossiblyPartialOnlyIfItIsMarked(t *testing.T) {
+func TestFragmentIsListedAsNoFlowWhetherOrNotItIsMarked(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		storeOrphan := func(traceNumber int, kind ptrace.SpanKind) api.Bucket {
 			traces := harness.BuildTraces(harness.Span{Trace: harness.NewTraceID(traceNumber), Parent: 9})
@@ -119,9 +119,9 @@ func TestFragmentIsPossiblyPartialOnlyIfItIsMarked(t *testing.T) {
 		c.World.Heal()
 		time.Sleep(time.Minute)
 		storeOrphan(3, ptrace.SpanKindServer)
-		for expectedCount, bucket := range []api.Bucket{unmarked, marked} {
+		for _, bucket := range []api.Bucket{unmarked, marked} {
 			changes := readChangesSince(t, c, bucket, "to", api.FormatTime(bucket.End))
-			require.Equal(t, expectedCount, changes.PossiblyPartialCount)
+			require.Zero(t, changes.PossiblyPartialCount)
 			require.Zero(t, changes.NewCount)
 		}
 	})

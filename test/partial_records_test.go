@@ -1,9 +1,7 @@
 package test
 
 import (
-	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -16,7 +14,6 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -83,10 +80,10 @@ func TestNodeThatIsCutOffMarksWhatItRefusesAndThenClosesItsPorts(t *testing.T) {
 		during := readFlowsByName(c, arrival)
 		require.NotEmpty(t, refusedNames)
 		for _, name := range refusedNames {
-			require.True(t, during[name].MayBePartial && !during[name].IsNew, name)
+			require.True(t, during[name].MayBePartial && during[name].IsNew, name)
 		}
 		require.True(t, during["before"].IsNew)
-		require.True(t, during["flow-39"].IsNew, "a long outage of one node must not hide new flows")
+		require.True(t, during["flow-39"].IsNew)
 
 		c.World.Heal()
 		c.WaitUntilReady()
@@ -133,6 +130,8 @@ func TestLimitedServiceMarksOnlyTheRecordsThatItMayHaveCut(t *testing.T) {
 			harness.Span{Trace: whole, ID: 2, Parent: 1, Service: "shop", Name: "known caller"},
 			harness.Span{Trace: whole, ID: 3, Parent: 2, Service: "audit", Name: "write"},
 			harness.Span{Trace: whole, ID: 4, Parent: 3, Service: "disk", Name: "known callee"},
+			harness.Span{Trace: harness.NewTraceID(9), Service: "shop", Name: "search"},
+			harness.Span{Trace: harness.NewTraceID(9), ID: 2, Parent: 1, Service: "shop", Name: "query"},
 		))
 		limitService(t, c, "audit")
 		require.Error(t, trySendSpans(t, c, 1,
@@ -140,28 +139,29 @@ func TestLimitedServiceMarksOnlyTheRecordsThatItMayHaveCut(t *testing.T) {
 		require.NoError(t, trySendSpans(t, c, 2,
 			harness.Span{Trace: harness.NewTraceID(3), ID: 2, Parent: 1, Service: "audit"},
 			harness.Span{Trace: harness.NewTraceID(4), Service: "shop", Name: "in a mixed request"}))
-		arrival := c.SendSpans(
+		c.SendSpans(
 			harness.Span{Trace: harness.NewTraceID(2), Service: "shop", Name: "child refused"},
 			harness.Span{Trace: harness.NewTraceID(3), Service: "shop", Name: "child rejected"},
-			// The exporter of the limited service has dropped the other spans of these two.
-			harness.Span{Trace: harness.NewTraceID(5), Service: "shop", Name: "known caller"},
-			harness.Span{Trace: harness.NewTraceID(6), ID: 4, Parent: 3, Service: "disk", Name: "known callee"},
 			harness.Span{Trace: harness.NewTraceID(7), Service: "shop", Name: "unrelated"},
+			harness.Span{Trace: harness.NewTraceID(8), Service: "shop", Name: "search"},
+			// The exporter of the limited service has dropped the other spans of this trace and of the next.
+			harness.Span{Trace: harness.NewTraceID(5), Service: "shop", Name: "checkout"},
 		)
+		arrival := sendSpansOfKind(t, c, ptrace.SpanKindServer,
+			harness.Span{Trace: harness.NewTraceID(6), ID: 4, Parent: 3, Service: "disk", Name: "known callee"})
 		flows := readFlowsByName(c, arrival)
-		for name, isPartial := range map[string]bool{
-			"child refused": true, "child rejected": true, "known caller": true, "known callee": true,
-			"in a mixed request": false, "unrelated": false,
+		type flags struct{ mayBePartial, isNew, isSubset bool }
+		for name, expected := range map[string]flags{
+			"child refused": {true, true, false}, "child rejected": {true, true, false},
+			"checkout": {true, false, true}, "known callee": {true, false, true},
+			"in a mixed request": {false, true, false}, "unrelated": {false, true, false}, "search": {false, false, true},
 		} {
-			require.Equal(t, [2]bool{isPartial, !isPartial}, [2]bool{flows[name].MayBePartial, flows[name].IsNew}, name)
+			require.Equal(t, expected, flags{flows[name].MayBePartial, flows[name].IsNew, flows[name].SubsetOf != nil}, name)
 		}
-		changes, err := c.Client.GetChanges(t.Context(), url.Values{"from": {api.FormatTime(flows["unrelated"].Bucket)}})
-		require.NoError(t, err)
-		require.Equal(t, [2]int{2, 3}, [2]int{changes.NewCount, changes.PossiblyPartialCount})
 	})
 }
 
-func TestCallerThatIsFirstStoredDuringALimitIsMarked(t *testing.T) {
+func TestFlowThatIsFirstStoredDuringALimitAndItsSubsetAreMarked(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		limit := api.ServiceLimit{Service: "audit", Mode: "fixed", SpansPerSecond: new(30.0)}
 		require.NoError(t, c.Client.SetServiceLimit(t.Context(), limit))
@@ -176,14 +176,18 @@ func TestCallerThatIsFirstStoredDuringALimitIsMarked(t *testing.T) {
 		c.SendSpans(harness.Span{Trace: harness.NewTraceID(1), Name: "unrelated"})
 		floodService(8)
 		whole := buildChain(2, harness.Span{Name: "checkout"}, harness.Span{Name: "caller"}, harness.Span{Service: "audit"})
-		c.SendSpans(whole...)
+		wholeArrival := c.SendSpans(whole...)
 		floodService(8)
-		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "caller"},
+		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "checkout"},
 			harness.Span{Trace: harness.NewTraceID(4), Name: "other"})
 		floodService(8)
 		buckets := c.WaitUntilSealed(arrival)
-		records := c.ReadRecords(buckets[slices.IndexFunc(buckets, func(b api.Bucket) bool { return b.End.After(arrival) })])
-		require.True(t, records["caller"].MayBePartial)
+		readRecords := func(at time.Time) map[string]*api.Record {
+			return c.ReadRecords(buckets[slices.IndexFunc(buckets, func(b api.Bucket) bool { return b.End.After(at) })])
+		}
+		records := readRecords(arrival)
+		require.True(t, readRecords(wholeArrival)["checkout"].MayBePartial)
+		require.True(t, records["checkout"].MayBePartial)
 		require.False(t, records["other"].MayBePartial)
 	})
 }
@@ -211,12 +215,13 @@ func TestNewDoesNotChangeWhenEarlierBucketsExpire(t *testing.T) {
 			harness.Span{Trace: harness.NewTraceID(2), ID: 2, Parent: 1, Service: "audit"})
 		time.Sleep(40 * time.Second)
 		arrival := c.SendSpans(harness.Span{Trace: harness.NewTraceID(3), Name: "steady"},
-			harness.Span{Trace: harness.NewTraceID(4), Name: "rare"})
+			harness.Span{Trace: harness.NewTraceID(4), Name: "rare"}, harness.Span{Trace: harness.NewTraceID(5), Name: "later"})
 		buckets := c.WaitUntilSealed(arrival)
 		require.Len(t, buckets, 2)
 		for time.Since(arrival) < 55*time.Second {
 			records := c.ReadRecords(buckets[1])
-			require.Equal(t, [2]bool{false, true}, [2]bool{records["steady"].IsNew, records["rare"].IsNew})
+			require.Equal(t, [3]bool{false, false, true},
+				[3]bool{records["steady"].IsNew, records["rare"].IsNew, records["later"].IsNew})
 			time.Sleep(time.Second)
 		}
 		require.Len(t, c.WaitUntilSealed(arrival), 1, "the first bucket has not expired")
@@ -230,76 +235,5 @@ func TestShortOrderlyStopOfAllNodesIsMarked(t *testing.T) {
 		c.StartNodes()
 		c.WaitUntilReady()
 		require.True(t, readFlowsByName(c, arrival)["torn"].MayBePartial)
-	})
-}
-
-func TestFragmentsAreMarkedWhileClientsMayWaitForASilentNode(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		traceCount := 0
-		// storeFlow returns the record of a trace whose root has one child for each of children.
-		storeFlow := func(root string, children ...string) api.Flow {
-			traceCount++
-			spans := []harness.Span{{Trace: harness.NewTraceID(traceCount), Name: root}}
-			for _, child := range children {
-				spans = append(spans, harness.Span{Trace: spans[0].Trace, ID: uint64(len(spans) + 1), Parent: 1, Name: child})
-			}
-			return readFlowsByName(c, c.SendSpans(spans...))[root]
-		}
-		require.True(t, storeFlow("checkout", "charge", "charge", "reserve").IsNew)
-		require.True(t, storeFlow("checkout", "reserve").IsNew, "a healthy cluster marks no fragment")
-
-		cutOffNode(c, 2)
-		time.Sleep(time.Minute)
-		for _, children := range [][]string{nil, nil, {"charge", "reserve"}} {
-			flow := storeFlow("checkout", children...)
-			require.True(t, flow.MayBePartial && !flow.IsNew, children)
-		}
-		require.False(t, storeFlow("checkout", "reserve").MayBePartial, "the flow is known")
-		require.True(t, storeFlow("checkout", "refund").IsNew, "no stored flow has that span")
-		require.True(t, storeFlow("checkout", "reserve", "reserve").IsNew, "no stored flow has that many")
-
-		c.World.Heal()
-		time.Sleep(150 * time.Second)
-		require.True(t, storeFlow("checkout").IsNew)
-	})
-}
-
-// isFragmentMarkedAfter reports whether the root of a stored flow is marked when it arrives alone, delay after fail.
-func isFragmentMarkedAfter(c *simcluster.Cluster, fail func(), delay time.Duration) bool {
-	root := harness.Span{Trace: harness.NewTraceID(1), Name: "checkout"}
-	c.WaitUntilSealed(c.SendSpans(root, harness.Span{Trace: root.Trace, ID: 2, Parent: 1}))
-	fail()
-	time.Sleep(delay)
-	root.Trace = harness.NewTraceID(2)
-	return readFlowsByName(c, c.SendSpans(root))[root.Name].MayBePartial
-}
-
-func TestKilledProcessHidesNoFlowAfterItsLease(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		killNode := func() {
-			cutOffNode(c, 2) // The leader must not learn of the stop.
-			c.StopNode(2)
-			time.Sleep(5 * time.Second)
-			c.Machines[2].ResetConnections()
-			c.World.Heal()
-		}
-		require.False(t, isFragmentMarkedAfter(c, killNode, 30*time.Second))
-	})
-}
-
-func TestFragmentsAreMarkedWhileAProcessIsPausedForTwentyMinutes(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		defer c.Machines[2].SetPaused(false)
-		require.True(t, isFragmentMarkedAfter(c, func() { c.Machines[2].SetPaused(true) }, 20*time.Minute))
-	})
-}
-
-func TestNewFlowThatIsPartOfAStoredOneIsAnnouncedDuringASilence(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		var failure error
-		if isFragmentMarkedAfter(c, func() { cutOffNode(c, 2) }, time.Minute) {
-			failure = errors.New("the whole trace is marked, although the cut-off node has closed its ports")
-		}
-		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -77,26 +77,20 @@ func TestRejectedSpansAreNeverSavedAndTheirTracesAreMarked(t *testing.T) {
 	require.Len(t, records, 1)
 	require.NotContains(t, string(records[0].Traces), "audit")
 	require.Equal(t, [3]bool{true, true, false}, [3]bool{records[0].IsComplete, records[0].MayBePartial, records[0].IsNew})
+	require.Equal(t, &cluster.ReadRecords(whole)[0].Fingerprint, records[0].SubsetOf)
 	require.False(t, cluster.ReadRecords(whole)[0].MayBePartial)
 	getChanges := func(arrival time.Time) api.Changes {
 		return getAPI[api.Changes](t, node, "/api/v1/changes?from="+api.FormatTime(cluster.GetBucketStart(arrival)))
 	}
-	changes := getChanges(torn)
-	require.Empty(t, changes.New)
-	require.Len(t, changes.PossiblyPartial, 1)
+	require.Empty(t, getChanges(torn).PossiblyPartial)
 	audit := findService(t, cluster.Nodes[1], "audit")
 	require.Equal(t,
 		api.Service{Name: "audit", SpansAccepted: 2, SpansRefused: 9, RecordsStored: 1, Mode: "automatic"}, audit)
 
-	// The flow of the torn trace is new once it really occurs, and only then.
-	for index, expected := range []bool{true, false} {
-		arrival := node.SendSpans(buildTrace(10 + index)[1])
-		record := cluster.ReadSealedRecords(arrival, arrival)[0]
-		require.Equal(t, [2]bool{false, expected}, [2]bool{record.MayBePartial, record.IsNew})
-		changes = getChanges(arrival)
-		require.Equal(t, expected, len(changes.New) == 1)
-		require.Empty(t, changes.PossiblyPartial)
-	}
+	arrival := node.SendSpans(buildTrace(10)[1])
+	record := cluster.ReadSealedRecords(arrival, arrival)[0]
+	require.False(t, record.MayBePartial || record.IsNew || record.SubsetOf != nil, "the flow is known")
+	require.Empty(t, getChanges(arrival).New)
 }
 
 func TestRejectionJustBeforeACrashMarksItsTrace(t *testing.T) {
@@ -111,7 +105,7 @@ func TestRejectionJustBeforeACrashMarksItsTrace(t *testing.T) {
 	require.True(t, cluster.ReadSealedRecords(arrival, arrival)[0].MayBePartial)
 }
 
-func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
+func TestManyFlowsFirstSeenDuringARejectionAreNewOnce(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
 	const flowCount = 200
@@ -119,7 +113,7 @@ func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 	// A rejection at the end of a bucket would rightly mark the next round too.
 	cluster.WaitForNextBucket()
 	var buckets []string
-	for round, expected := range []int{0, flowCount, 0} {
+	for round, expected := range []int{flowCount, 0, 0} {
 		var spans []harness.Span
 		for flow := range flowCount {
 			trace := harness.NewTraceID(round*flowCount + flow)
@@ -138,9 +132,7 @@ func TestManyFlowsFirstSeenDuringARejectionAreNewOnceAfterIt(t *testing.T) {
 		}
 		require.Equal(t, expected, countFlows("new=true"))
 		require.Equal(t, expected, countFlows("new_since="+buckets[round]))
-		for _, earlier := range buckets[:round] {
-			require.Equal(t, flowCount, countFlows("new_since="+earlier))
-		}
+		require.Equal(t, flowCount, countFlows("new_since="+buckets[0]))
 	}
 }
 

@@ -2,105 +2,140 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/platform/model"
+	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
 )
 
-func TestLimitMarksCallersThatALaterRuleIgnoresOrRenames(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		limited := harness.Span{Service: "batch"}
-		c.SendSpans(buildChain(10, harness.Span{Name: "route"}, harness.Span{Name: "retry"}, limited)...)
-		c.WaitUntilSealed(c.SendSpans(buildChain(11, harness.Span{Name: "original"}, limited)...))
-		limitService(t, c, "batch")
-		retryLimitedRequest(t, c, 1)
-		requireOnlyCallerMarked(t, c, "original")
-		_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{NameRules: []model.NameRule{
-			{Pattern: "^retry$", IsIgnored: true}, {Pattern: "^original$", Replacement: "renamed"},
-		}})
-		require.NoError(t, err)
-		for range 10 {
-			retryLimitedRequest(t, c, 1)
-		}
-		flows := readFlowsByName(c, c.SendSpans(append(
-			buildChain(12, harness.Span{Name: "route"}, harness.Span{Name: "retry"}),
-			harness.Span{Trace: harness.NewTraceID(13), Name: "renamed"},
-			harness.Span{Trace: harness.NewTraceID(14), Name: "other"})...))
-		assert.True(t, flows["route"].MayBePartial)
-		assert.True(t, flows["renamed"].MayBePartial)
-		assert.True(t, flows["other"].IsNew)
-	})
+// exporter is a client that keeps its connection to the node b.
+type exporter struct {
+	t *testing.T
+	*http.Transport
 }
 
-func TestCallerThatIsFirstStoredBetweenTwoRejectionPeriodsIsMarked(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		// sendFlows sends enough flows with the span child to reach the shards of every node.
-		sendFlows := func(firstNumber int, child string) map[string]api.Flow {
-			var spans []harness.Span
-			for index, root := range "abcdefghijklmnopqrstuvwxyz" {
-				chain := buildChain(firstNumber+index, harness.Span{Name: child + string(root)}, harness.Span{Name: child})
-				spans = append(spans, chain...)
-			}
-			retryLimitedRequest(t, c, 1)
-			return readFlowsByName(c, c.SendSpans(spans...))
-		}
-		limitService(t, c, "batch")
-		time.Sleep(time.Minute) // The leaders of the shards are balanced by then.
-		sendFlows(100, "unrelated")
+func newExporter(t *testing.T, c *simcluster.Cluster) exporter {
+	transport := c.Client.HTTPClient.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = false
+	return exporter{t: t, Transport: transport}
+}
+
+func (e exporter) sendSpan(service string) error {
+	span := harness.Span{Trace: harness.NewTraceID(99), Service: service, Name: time.Now().String()}
+	body, err := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(span))
+	require.NoError(e.t, err)
+	_, err = localcluster.PostTraces(e.t.Context(), e.RoundTrip, "b:4318", body)
+	return err
+}
+
+// blockQueue sends a span of each of services, limits the service batch, and retries a request of that service for 2 s.
+func blockQueue(t *testing.T, c *simcluster.Cluster, e exporter, services ...string) {
+	for _, service := range services {
+		require.NoError(t, e.sendSpan(service))
+	}
+	limitService(t, c, "batch")
+	for range 4 {
+		require.Error(t, e.sendSpan("batch"))
+		time.Sleep(time.Second / 2)
+	}
+}
+
+func removeLimit(t *testing.T, c *simcluster.Cluster, service string) {
+	require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: service, Mode: "automatic"}))
+}
+
+// tearingScenarios lists situations after which a client may drop spans that no node sees.
+var tearingScenarios = map[string]func(*testing.T, *simcluster.Cluster, exporter){
+	"healthy cluster": func(*testing.T, *simcluster.Cluster, exporter) {},
+	"node cut off": func(_ *testing.T, c *simcluster.Cluster, _ exporter) {
+		cutOffNode(c, 2)
+		time.Sleep(5 * time.Second)
+	},
+	"node cut off for two minutes": func(_ *testing.T, c *simcluster.Cluster, _ exporter) {
+		cutOffNode(c, 2)
 		time.Sleep(2 * time.Minute)
-		require.NoError(t, c.Client.SetServiceLimit(t.Context(), api.ServiceLimit{Service: "batch", Mode: "automatic"}))
-		time.Sleep(3 * time.Second)
-		c.WaitUntilSealed(c.SendSpans(buildChain(3, harness.Span{Name: "caller"}, harness.Span{Service: "batch"})...))
-		limitService(t, c, "batch")
-		flows := sendFlows(200, "caller")
-		for _, root := range "abcdefghijklmnopqrstuvwxyz" {
-			require.True(t, flows["caller"+string(root)].MayBePartial, string(root))
+	},
+	"node cut off for a second": func(_ *testing.T, c *simcluster.Cluster, _ exporter) {
+		cutOffNode(c, 2)
+		time.Sleep(time.Second)
+		c.World.Heal()
+	},
+	"node paused for twenty minutes": func(_ *testing.T, c *simcluster.Cluster, _ exporter) {
+		c.Machines[2].SetPaused(true)
+		time.Sleep(20 * time.Minute)
+	},
+	"node paused while the others restart": func(_ *testing.T, c *simcluster.Cluster, _ exporter) {
+		c.Machines[2].SetPaused(true)
+		time.Sleep(30 * time.Second)
+		c.RestartNode(0)
+		c.RestartNode(1)
+		time.Sleep(2 * time.Minute)
+		c.Machines[2].SetPaused(false)
+		c.WaitUntilReady()
+	},
+	"blocked queue": func(t *testing.T, c *simcluster.Cluster, e exporter) { blockQueue(t, c, e, "payment", "batch") },
+	"blocked queue that has never sent the service": func(t *testing.T, c *simcluster.Cluster, e exporter) {
+		blockQueue(t, c, e)
+	},
+	"blocked queue with a backoff of a minute": func(t *testing.T, c *simcluster.Cluster, e exporter) {
+		blockQueue(t, c, e, "payment", "batch")
+		time.Sleep(time.Minute)
+	},
+	"blocked queue after the limit has ended": func(t *testing.T, c *simcluster.Cluster, e exporter) {
+		blockQueue(t, c, e, "payment", "batch")
+		removeLimit(t, c, "batch")
+		time.Sleep(7 * time.Second)
+	},
+	"blocked queue whose node has stopped": func(t *testing.T, c *simcluster.Cluster, e exporter) {
+		blockQueue(t, c, e, "payment", "batch")
+		c.StopNode(1)
+		time.Sleep(44 * time.Second)
+	},
+	"blocked queue behind a proxy with a healthy client": func(t *testing.T, c *simcluster.Cluster, e exporter) {
+		blockQueue(t, c, e)
+		for range 20 {
+			require.NoError(t, e.sendSpan("search"))
+			time.Sleep(time.Second)
 		}
-	})
+	},
 }
 
-func TestFragmentOfAnIncompleteShapeIsMarked(t *testing.T) {
-	for name, startFault := range map[string]func(*testing.T, *simcluster.Cluster){
-		"silence": func(_ *testing.T, c *simcluster.Cluster) {
-			cutOffNode(c, 2)
-			time.Sleep(time.Minute)
-		},
-		"limit": func(t *testing.T, c *simcluster.Cluster) {
-			limitService(t, c, "batch")
-			retryLimitedRequest(t, c, 1)
-		},
-	} {
+func TestTornTraceIsASubsetAndARealFlowIsNew(t *testing.T) {
+	for name, startScenario := range tearingScenarios {
 		t.Run(name, func(t *testing.T) {
 			runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-				c.WaitUntilSealed(c.SendSpans(append(buildChain(1, harness.Span{Name: "caller"}, harness.Span{Service: "batch"}),
-					harness.Span{Trace: harness.NewTraceID(1), ID: 8, Parent: 9, Name: "orphan"})...))
-				startFault(t, c)
-				requireOnlyCallerMarked(t, c, "caller")
+				client := newExporter(t, c)
+				defer client.CloseIdleConnections()
+				defer c.Machines[2].SetPaused(false)
+				checkout := harness.Span{Name: "checkout"}
+				whole := readFlowsByName(c, c.SendSpans(buildChain(1, checkout, harness.Span{Service: "payment"})...))["checkout"]
+				startScenario(t, c, client)
+				flows := readFlowsByName(c, c.SendSpans(append(buildChain(2, checkout), buildChain(3, harness.Span{Name: "real"})...)...))
+				requireSubset(t, whole, flows["checkout"])
+				requireNew(t, flows["real"])
 			})
 		})
 	}
 }
 
-func TestTruncatedTraceOfManyRootsHidesNoFlowDuringASilence(t *testing.T) {
+func TestBlockedQueueMarksNoOtherService(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		var roots []harness.Span
-		for number := range 1000 {
-			roots = append(roots, harness.Span{
-				Trace: harness.NewTraceID(1), ID: uint64(1 + number), Name: fmt.Sprintf("request %030d", number),
-				Service: fmt.Sprintf("%c%c-api", 'a'+number%200/26, 'a'+number%200%26),
-			})
+		gateway := newExporter(t, c)
+		defer gateway.CloseIdleConnections()
+		services := []string{"batch"}
+		for number := range 70 {
+			services = append(services, fmt.Sprintf("%c%c-api", 'a'+number/26, 'a'+number%26))
 		}
-		c.WaitUntilSealed(c.SendSpans(roots...))
-		cutOffNode(c, 2)
-		time.Sleep(time.Minute)
-		flows := readFlowsByName(c, c.SendSpans(harness.Span{Trace: harness.NewTraceID(2), Name: "unrelated"}))
-		require.True(t, flows["unrelated"].IsNew)
+		blockQueue(t, c, gateway, services...)
+		flow := readFlowsByName(c, c.SendSpans(buildChain(1, harness.Span{Service: "aa-api", Name: "unrelated"})...))["unrelated"]
+		requireNew(t, flow)
+		require.False(t, flow.MayBePartial)
 	})
 }

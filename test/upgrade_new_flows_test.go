@@ -42,7 +42,7 @@ func TestFlowWithAnExternalParentIsNewOnceAfterAnUpgradeFromVersion3(t *testing.
 
 	isAnnounced := map[model.Fingerprint]bool{}
 	for _, record := range u.ReadSealedRecords(first, last) {
-		isEligible := record.HasExternalParent && !record.MayBePartial
+		isEligible := record.HasExternalParent
 		assert.Equal(t, isEligible && !isAnnounced[record.Fingerprint], record.IsNew, "trace %s", record.TraceID)
 		if isEligible {
 			isAnnounced[record.Fingerprint] = true

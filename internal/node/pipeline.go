@@ -27,6 +27,7 @@ const (
 	fetchMemoryDivisor    = 16
 	templateMemoryDivisor = 16
 	storeMemoryDivisor    = 24
+	shapeMemoryDivisor    = 16
 	filterMemoryDivisor   = 32
 	usageMemoryDivisor    = 64
 	storeDiskDivisor      = 2
@@ -90,7 +91,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
-		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor,
+		Metadata:         n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())
 	n.startComponent("materializer", p.materializer.Run)

@@ -112,16 +112,6 @@ func ValidateRules(rules *model.IdentityRules) error {
 	return new(labeler).setRules(rules)
 }
 
-// NewIgnoreMatcher returns a function that reports whether rules ignore a rewritten span name. It is not safe for
-// concurrent use.
-func NewIgnoreMatcher(rules *model.IdentityRules) (func(service, name string) bool, error) {
-	l := new(labeler)
-	return func(service, name string) bool {
-		l.setService([]byte(service), 0)
-		return l.isIgnoredName([]byte(name))
-	}, l.setRules(rules)
-}
-
 // haveEqualLabels reports whether a and b are both nil, or give every span the same label.
 func haveEqualLabels(a, b *model.IdentityRules) bool {
 	return a == b || a != nil && b != nil && a.KeepsIgnoredLabels == b.KeepsIgnoredLabels &&

@@ -8,9 +8,9 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// A record is marked if it may be partial. A flow is new in the first bucket in which it has an unmarked record,
-// because a marked one may be a torn trace of another flow. The registry stores both facts from format version 5 on.
-// For earlier buckets, they are derived from the periods of refusal.
+// A record is marked if it may be partial. From format version 6 on, a flow is known from its first record, which has a
+// verdict, and this file counts every record as unmarked. In earlier buckets a flow is new in its first unmarked record.
+// The registry stores the marks from format version 5 on. Before that, they are derived from the periods of refusal.
 
 // findUnmarked reports for each of flows whether it has an unmarked record in buckets. It reads records only where a
 // refusal has affected every bucket that has the flow. It is safe for concurrent use.
@@ -34,7 +34,7 @@ func (r *reader) findByMark(
 		records, err := r.Registry.GetRecords(ctx, keys, registry.HeaderOnly)
 		for position, record := range records {
 			// A record that has just expired is no longer evidence.
-			if record != nil && r.isMarked(record) == isMarked {
+			if record != nil && (record.Novelty == registry.NoNovelty && r.isMarked(record)) == isMarked {
 				hasMatch[indexes[position]] = true
 			}
 		}
@@ -99,10 +99,30 @@ func (r *reader) isMarked(record *registry.Record) bool {
 	return record.Mark.IsPartial(r.state, record.Representative.Start)
 }
 
+// isNew returns api.Flow.IsNew for record.
+func (r *reader) isNew(ctx context.Context, record *registry.Record) (bool, error) {
+	if record.Novelty != registry.NoNovelty {
+		return record.Novelty == registry.NewFlow, nil
+	}
+	return r.isNewSince(ctx, record, record.Key.Bucket)
+}
+
+// getSubsetOf returns api.Flow.SubsetOf for record.
+func getSubsetOf(record *registry.Record) *model.Fingerprint {
+	if record.Novelty != registry.SubsetFlow {
+		return nil
+	}
+	return new(record.SubsetOf)
+}
+
 // isNewSince reports whether record is unmarked, and its flow has no unmarked record before the bucket at since.
 func (r *reader) isNewSince(ctx context.Context, record *registry.Record, since model.Time) (bool, error) {
 	switch {
-	case !record.IsAnnounced() || r.isMarked(record) || record.Key.Bucket < since:
+	case !record.IsAnnounced() || record.Key.Bucket < since:
+		return false, nil
+	case record.Novelty != registry.NoNovelty:
+		return record.FirstWhole >= since, nil
+	case r.isMarked(record):
 		return false, nil
 	case record.Mark == registry.Whole:
 		return record.FirstWhole >= since, nil

@@ -104,7 +104,7 @@ func (r *reader) describeRecord(ctx context.Context, record *registry.Record) (a
 		return api.Flow{}, err
 	}
 	root := flowShape.GetRoot()
-	isNew, err := r.isNewSince(ctx, record, record.Key.Bucket)
+	isNew, err := r.isNew(ctx, record)
 	return api.Flow{
 		Bucket:                   record.Key.Bucket.UTC(),
 		Fingerprint:              record.Key.Fingerprint,
@@ -119,6 +119,7 @@ func (r *reader) describeRecord(ctx context.Context, record *registry.Record) (a
 		DurationThresholdSeconds: convertToSeconds(flowShape.DurationThreshold),
 		FirstSeen:                record.FirstSeen.UTC(),
 		IsNew:                    isNew,
+		SubsetOf:                 getSubsetOf(record),
 		MayBePartial:             r.isMarked(record),
 		RootService:              root.Service,
 		RootName:                 root.Name,

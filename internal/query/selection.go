@@ -22,10 +22,10 @@ var errScanDone = errors.New("scan ended early")
 
 // selection is the filter, order and page of a list of records.
 type selection struct {
-	labels                       shape.Filter
-	isComplete, isNew, hasErrors *bool
-	minCount, maxCount           uint64
-	newSince                     model.Time
+	labels                                 shape.Filter
+	isComplete, isNew, isSubset, hasErrors *bool
+	minCount, maxCount                     uint64
+	newSince                               model.Time
 	// after, if set, excludes the fingerprints up to and including it.
 	after *model.Fingerprint
 	// getRank is nil for fingerprint order. Otherwise records are in descending order of rank.
@@ -41,8 +41,9 @@ func parseSelection(p *parameters) *selection {
 			Tags:  slices.DeleteFunc(p.query["tag"], func(tag string) bool { return tag == "" }),
 			Words: strings.Fields(strings.ToLower(p.getText("search"))),
 		},
-		isComplete: p.getBool("complete"), isNew: p.getBool("new"), hasErrors: p.getBool("errors"),
-		minCount: uint64(p.getCount("min_count", 0)), maxCount: uint64(p.getCount("max_count", math.MaxInt)),
+		isComplete: p.getBool("complete"), isNew: p.getBool("new"), isSubset: p.getBool("subset"),
+		hasErrors: p.getBool("errors"),
+		minCount:  uint64(p.getCount("min_count", 0)), maxCount: uint64(p.getCount("max_count", math.MaxInt)),
 		newSince: p.getTime("new_since", 0),
 		offset:   p.getCount("offset", 0), limit: cmp.Or(p.getCount("limit", 0), math.MaxInt),
 	}
@@ -71,14 +72,14 @@ func parseSelection(p *parameters) *selection {
 }
 
 func (s *selection) hasFilter() bool {
-	return !s.labels.IsEmpty() || cmp.Or(s.isComplete, s.isNew, s.hasErrors) != nil ||
+	return !s.labels.IsEmpty() || cmp.Or(s.isComplete, s.isNew, s.isSubset, s.hasErrors) != nil ||
 		s.minCount > 0 || s.maxCount < math.MaxInt || s.newSince != 0
 }
 
 func matchesFlag(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
 
 func (s *selection) matchesHeader(record *registry.Record) bool {
-	return matchesFlag(s.isComplete, record.IsComplete) &&
+	return matchesFlag(s.isComplete, record.IsComplete) && matchesFlag(s.isSubset, record.Novelty == registry.SubsetFlow) &&
 		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
 		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
 		(s.after == nil || *s.after != record.Key.Fingerprint)
@@ -149,7 +150,7 @@ func (r *reader) scanMatches(
 			}
 		}
 		if s.isNew != nil {
-			if isNew, err := r.isNewSince(ctx, record, query.Bucket); err != nil || isNew != *s.isNew {
+			if isNew, err := r.isNew(ctx, record); err != nil || isNew != *s.isNew {
 				return err
 			}
 		}

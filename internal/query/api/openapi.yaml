@@ -37,9 +37,10 @@ paths:
         - {name: complete, in: query, schema: {type: boolean}}
         - {name: errors, in: query, description: Whether error_count is positive., schema: {type: boolean}}
         - {name: new, in: query, schema: {type: boolean}}
+        - {name: subset, in: query, description: The record has subset_of., schema: {type: boolean}}
         - name: new_since
           in: query
-          description: The flow became new in the bucket of this time or later, and the record is not may_be_partial.
+          description: The flow's first record, whether new or a subset, is in the bucket of this time or later.
           schema: {$ref: "#/components/schemas/Time"}
         - {name: min_count, in: query, description: Lowest occurrence_count., schema: {type: integer, minimum: 0}}
         - {name: max_count, in: query, description: Highest occurrence_count., schema: {type: integer, minimum: 0}}

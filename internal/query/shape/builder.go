@@ -15,6 +15,9 @@ const maxSampleSize = 8 << 20
 // Builder computes the encoded shape of a trace of any size. Only the top of a large forest is encoded, so it
 // keeps the roots and the spans that start first. The zero value is ready.
 type Builder struct {
+	// IsBeforeVersion6 restricts Encode to the encodings that releases before model.FormatVersion6 read.
+	IsBeforeVersion6 bool
+
 	spans []otlp.SpanDescription
 	size  int
 	// trimmed is nil until trimSpans has removed a span.
@@ -81,7 +84,11 @@ func (b *Builder) trimSpans() {
 func (b *Builder) Encode(spanCount, durationBand int) []byte {
 	built := b.buildShape(spanCount)
 	built.DurationThreshold = b.rules.GetBandThreshold(durationBand)
-	b.encoded = built.AppendEncoding(b.encoded[:0])
+	if b.IsBeforeVersion6 {
+		b.encoded = built.appendVersion(b.encoded[:0], truncatedVersion)
+	} else {
+		b.encoded = built.AppendEncoding(b.encoded[:0])
+	}
 	return b.encoded
 }
 
@@ -119,6 +126,9 @@ func (b *Builder) buildShape(spanCount int) *Shape {
 		// The parents of orphans may only have been trimmed.
 		hasRoot, nodes := built.Nodes[0].Parent == RootParent, built.Nodes
 		built.removeSubtrees(func(index int) bool { return hasRoot && nodes[index].Parent == OrphanParent })
+		if hasRoot {
+			built.top.ignoredOrphans = nil
+		}
 	}
 	return built
 }

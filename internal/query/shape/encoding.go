@@ -19,6 +19,8 @@ const (
 	encodingVersion = 2
 	// truncatedVersion is that of a truncated shape from model.FormatVersion5 on. It lists the omitted services.
 	truncatedVersion = 3
+	// topLevelVersion is that of a shape with a topLevel, from model.FormatVersion6 on.
+	topLevelVersion = 4
 	// maxEncodedSize is the size from which AppendEncoding adds no further node.
 	maxEncodedSize = 16 << 10
 	// maxStringSize limits each service name, span name, tag key and tag value.
@@ -29,7 +31,7 @@ var errMalformed = errors.New("malformed shape")
 
 // AppendEncoding appends the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
 func (s *Shape) AppendEncoding(output []byte) []byte {
-	return s.appendVersion(output, truncatedVersion)
+	return s.appendVersion(output, topLevelVersion)
 }
 
 // appendVersion is AppendEncoding for readers of at most maxVersion, which is at least encodingVersion.
@@ -41,19 +43,31 @@ func (s *Shape) appendVersion(output []byte, maxVersion byte) []byte {
 	output = s.appendHeader(output, version)
 	headerEnd := len(output)
 	output, nodeCount := s.appendNodes(output, start+maxEncodedSize)
-	if maxVersion < truncatedVersion || nodeCount+s.IgnoredCount >= s.SpanCount {
-		return output
+	var omitted omittedServices
+	isTruncated := nodeCount+s.IgnoredCount < s.SpanCount
+	if isTruncated {
+		omitted = s.listOmittedServices(nodeCount)
 	}
-	omitted := s.listOmittedServices(nodeCount)
-	header := binary.AppendUvarint(s.appendHeader(nil, truncatedVersion), uint64(len(omitted)))
-	for _, service := range slices.Sorted(maps.Keys(omitted)) {
+	switch {
+	case maxVersion >= topLevelVersion && !s.top.isZero():
+		header := s.top.appendEncoding(omitted.appendEncoding(s.appendHeader(nil, topLevelVersion)))
+		return slices.Replace(output, start, headerEnd, header...)
+	case maxVersion >= truncatedVersion && isTruncated:
+		return slices.Replace(output, start, headerEnd, omitted.appendEncoding(s.appendHeader(nil, truncatedVersion))...)
+	}
+	return output
+}
+
+func (o omittedServices) appendEncoding(output []byte) []byte {
+	output = binary.AppendUvarint(output, uint64(len(o)))
+	for _, service := range slices.Sorted(maps.Keys(o)) {
 		var rootFlag byte
-		if omitted[service] {
+		if o[service] {
 			rootFlag = 1
 		}
-		header = append(appendNewString(header, service), rootFlag)
+		output = append(appendNewString(output, service), rootFlag)
 	}
-	return slices.Replace(output, start, headerEnd, header...)
+	return output
 }
 
 func (s *Shape) appendHeader(output []byte, version byte) []byte {
@@ -121,8 +135,8 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
 	d.strings, d.tags = d.strings[:0], d.tags[:0]
 	version := d.readNumber()
-	if version < plainVersion || version > truncatedVersion {
-		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, truncatedVersion)
+	if version < plainVersion || version > topLevelVersion {
+		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, topLevelVersion)
 	}
 	result := &d.shape
 	*result = Shape{Labels: result.Labels[:0], Nodes: result.Nodes[:0], SpanCount: d.readNumber()}
@@ -134,8 +148,11 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 		}
 		result.DurationThreshold = threshold.GetDuration()
 	}
-	if version == truncatedVersion {
+	if version >= truncatedVersion {
 		result.omitted = d.readOmittedServices()
+	}
+	if version == topLevelVersion {
+		result.top = d.readTopLevel()
 	}
 	for len(d.unread) > 0 && !d.isMalformed {
 		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
@@ -154,8 +171,12 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 }
 
 func (d *Decoder) readOmittedServices() omittedServices {
+	remaining := d.readNumber()
+	if remaining == 0 {
+		return nil
+	}
 	omitted := omittedServices{}
-	for remaining := d.readNumber(); remaining > 0 && !d.isMalformed; remaining-- {
+	for ; remaining > 0 && !d.isMalformed; remaining-- {
 		service := d.readString()
 		omitted[service] = d.readNumber() != 0
 	}

@@ -37,6 +37,7 @@ func (f *forest) buildShape(spans []otlp.SpanDescription, maxSiblingCount int) *
 	f.sortSpans(spans)
 	f.linkVertices()
 	f.shape = Shape{Nodes: f.shape.Nodes[:0], Labels: f.shape.Labels[:0], SpanCount: len(f.spans)}
+	f.shape.top = f.describeTopLevel()
 	for index, unreached := 0, f.byStart; index < len(f.vertices); index++ {
 		// A span that no root or orphan reaches is on or below a parent cycle.
 		for ; index == len(f.queue); unreached = unreached[1:] {
@@ -50,14 +51,14 @@ func (f *forest) buildShape(spans []otlp.SpanDescription, maxSiblingCount int) *
 }
 
 // removeIgnoredLeaves removes the children that a name rule ignores, unless they have other descendants or, as in
-// the fingerprint, share their span ID with another label.
+// the fingerprint, share their span ID.
 func (f *forest) removeIgnoredLeaves() {
 	if !slices.ContainsFunc(f.spans, func(span *otlp.SpanDescription) bool { return span.IsIgnored }) {
 		return
 	}
 	isSharedID := map[uint64]bool{}
 	for index, span := range f.spans[1:] {
-		if previous := f.spans[index]; previous.ID == span.ID && previous.Label != span.Label {
+		if f.spans[index].ID == span.ID {
 			isSharedID[span.ID] = true
 		}
 	}

@@ -56,8 +56,18 @@ func (s *Shape) listOmittedServices(nodeCount int) omittedServices {
 	return omitted
 }
 
-// mayHaveService reports whether a node of s, or a span that its truncation has removed, may be of a selected service.
-func (s *Shape) mayHaveService(isSelected func(service string) bool) bool {
+// ListOmittedServices returns the services of the spans that a truncation has removed from s, in ascending order.
+// omitsAny is true if the list is incomplete.
+func (s *Shape) ListOmittedServices() (services []string, omitsAny bool) {
+	services = slices.Sorted(maps.Keys(s.getOmittedServices()))
+	if len(services) > 0 && services[0] == anyService {
+		return services[1:], true
+	}
+	return services, false
+}
+
+// MayHaveService reports whether a node of s, or a span that its truncation has removed, may be of a selected service.
+func (s *Shape) MayHaveService(isSelected func(service string) bool) bool {
 	for service := range s.getOmittedServices() {
 		if service == anyService || isSelected(service) {
 			return true

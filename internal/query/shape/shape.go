@@ -32,6 +32,7 @@ type Shape struct {
 	DurationThreshold time.Duration
 	// omitted counts only if the shape is truncated.
 	omitted omittedServices
+	top     topLevel
 }
 
 // Label is the part of a span that belongs to flow identity. Name is the result of the name rules.

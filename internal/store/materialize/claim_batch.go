@@ -43,7 +43,9 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	if err != nil {
 		return err
 	}
-	getMark := func(model.TraceKey, []byte) registry.Mark { return tasks[0].GetMark() }
+	getMark := func(trace model.TraceKey, encodedShape []byte) registry.Mark {
+		return (&marker{state: state}).getLargeMark(tasks[0].GetMark(), trace, encodedShape)
+	}
 	if first.Queue != registry.LargeClaims {
 		if batch.marker, err = w.newMarker(ctx, state, batch.claims); err != nil {
 			return err
@@ -59,7 +61,8 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	// refusal and no failover.
 	for _, index := range largeIndexes {
 		claim, isAnnounced := batch.claims[index], batch.windows[index].IsComplete || batch.windows[index].HasExternalParent
-		task := registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil), isAnnounced)
+		hasNovelty := registry.HasNovelty(state, claim.Trace.Start)
+		task := registry.NewLargeClaim(claim, first.Anchor, getMark(claim.Trace, nil), isAnnounced, hasNovelty)
 		batch.outcome.Claims = append(batch.outcome.Claims, task)
 	}
 	if err == nil && len(batch.lost) > 0 {
@@ -71,12 +74,12 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	if err != nil {
 		return err
 	}
-	batch.writer.SetMarks(getMark)
-	uncertain, err := batch.writer.MarkFirstWholeRecords(state.IsNearSilence)
-	if err != nil {
-		return err
+	batch.writer.SetMarks(state, getMark)
+	if first.Queue != registry.LargeClaims { // The flow's later records rely on the mark of a large claim.
+		if err := batch.writer.MarkVersion5FirstRecords(); err != nil {
+			return err
+		}
 	}
-	batch.outcome.Claims = append(batch.outcome.Claims, registry.NewFragmentChecks(uncertain, w.settings)...)
 	return batch.writer.Commit(ctx, batch.outcome)
 }
 

@@ -49,7 +49,7 @@ func (w *worker) runClaims(ctx context.Context, queue registry.Queue) error {
 	}
 }
 
-// runBatch takes the result of selectBatch. It leaves the checks for fragments until no other task precedes them.
+// runBatch takes the result of selectBatch.
 func (w *worker) runBatch(ctx context.Context, tasks []registry.Task, limit model.Time) (err error) {
 	var claims, parentChecks []registry.Task
 	for _, task := range tasks {
@@ -66,7 +66,7 @@ func (w *worker) runBatch(ctx context.Context, tasks []registry.Task, limit mode
 		err = w.checkExternalParents(ctx, parentChecks)
 	}
 	if len(tasks) > 0 && len(claims)+len(parentChecks) == 0 {
-		err = w.checkFragments(ctx, tasks)
+		err = w.finishFragmentChecks(ctx, tasks)
 	}
 	return err
 }

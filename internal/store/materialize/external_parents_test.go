@@ -59,6 +59,7 @@ func TestRecordHasAnExternalParentIfAnyOfItsTracesHas(t *testing.T) {
 					require.Equal(t, hasParent[group.Key], group.HasExternalParent, group.Key)
 					if group.HasExternalParent {
 						require.Equal(t, firstBuckets[group.Key.Fingerprint], group.FirstWhole, group.Key)
+						require.Equal(t, group.FirstWhole == group.Key.Bucket, group.Novelty == registry.NewFlow, group.Key)
 					}
 					flow, err := f.Client.GetFlow(t.Context(), group.Key.Fingerprint)
 					require.NoError(t, err)
@@ -71,7 +72,7 @@ func TestRecordHasAnExternalParentIfAnyOfItsTracesHas(t *testing.T) {
 	}
 }
 
-func TestRepeatThatMayBeTornGivesNoUnmarkedRecordAnExternalParent(t *testing.T) {
+func TestRepeatThatMayBeTornGivesItsRecordAnExternalParentAndAVerdict(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fragment, torn := newOrphan(0, 0, 2, false), newOrphan(1, bucket-1, 2, true)
 		f := startFixture(t, 1, newPipeline(1, []*trace{fragment, torn}))
@@ -81,6 +82,7 @@ func TestRepeatThatMayBeTornGivesNoUnmarkedRecordAnExternalParent(t *testing.T) 
 		f.runUntil(2 * bucket)
 		group := f.readGroups()[fragment.TraceKey]
 		require.Equal(t, registry.Whole, group.Mark)
-		require.False(t, group.HasExternalParent)
+		require.True(t, group.HasExternalParent)
+		require.Equal(t, registry.NewFlow, group.Novelty)
 	})
 }

@@ -44,7 +44,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 			ObserveTrace: p.observeTrace,
 			Registry:     service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
-			FlushExport: p.flushExport,
+			FlushExport: p.flushExport, ShapeIndexBudget: p.shapeIndexBudget,
 		}).Run)
 	})
 	return f
@@ -132,7 +132,7 @@ func (f *fixture) waitUntilIdle() {
 	expected := f.reported - f.reported%bucket%(4*interval)
 	isIdle := func(shard model.Shard) bool {
 		state := f.GetSummary(shard)
-		return state.LinkCursor == expected && slices.Min(state.QueueHeads[:]) >= expected
+		return state.LinkCursor == expected && slices.Min(state.QueueHeads[:]) >= expected && state.UnjudgedFrom == 0
 	}
 	f.WaitUntil("the eligible work is finished", func() bool { return f.releaseData() > 0 && isIdle(0) && isIdle(1) })
 	f.releaseData()

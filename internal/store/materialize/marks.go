@@ -2,6 +2,8 @@ package materialize
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/quota"
@@ -9,22 +11,18 @@ import (
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/subset"
 )
+
+// containerBatchSize is the number of shapes that markLimitedSubsets has in memory.
+const containerBatchSize = 512
 
 // marker decides which records of a batch may be partial.
 type marker struct {
 	state *metadata.State
 	// intact has the traces that opened near a rejection, and of which no node has rejected a span.
 	intact map[model.TraceKey]bool
-	// adjacent has the result of getAdjacentOperations for each limit that has rejected spans near one of them.
-	adjacent map[string]map[uint64]bool
-	// recent has the operations that have become adjacent since.
-	recent map[string]map[uint64]bool
-	cache  *adjacencyCache
-	// services is the result of RejectionPeriods.ListServices.
-	services []string
-	names    *shape.NameHistory
-	shapes   shape.Decoder
+	shapes shape.Decoder
 }
 
 // waitForMetadata returns a state that has the identity rules of claims, and every refusal that can have cut them.
@@ -33,6 +31,11 @@ func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) 
 	for _, claim := range claims {
 		newestStart = max(newestStart, claim.Trace.Start)
 	}
+	return w.waitForFinalPeriods(ctx, newestStart)
+}
+
+// waitForFinalPeriods is waitForMetadata for the traces that opened at or before newestStart.
+func (w *worker) waitForFinalPeriods(ctx context.Context, newestStart model.Time) (*metadata.State, error) {
 	state, changed := w.config.Metadata.WatchState()
 	for state.GetFinalRefusalsEnd() <= newestStart.Add(w.settings.Window) {
 		if err := notify.Wait(ctx, changed); err != nil {
@@ -46,75 +49,92 @@ func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) 
 // newMarker takes the result of waitForMetadata. It must precede the fetch of claims, because nodes remember their
 // rejections only while they run.
 func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []registry.Member) (*marker, error) {
-	m := &marker{state: state, cache: &w.adjacencies}
-	w.adjacencies.forgetSearches(func(service string) bool { return state.Rejections.Periods[service] != nil })
+	m := &marker{state: state}
 	if len(state.Rejections.Periods) == 0 {
 		return m, nil
 	}
-	m.names, m.services = shape.NewNameHistory(state.Identity, state.Cursor), state.Rejections.Periods.ListServices()
 	var candidates []model.TraceKey
-	var rulesFrom model.Time
-	rejectedServices := map[string]bool{}
 	for _, claim := range claims {
-		services := state.ListRejectedServices(claim.Trace.Start)
-		if len(services) == 0 || claim.Trace.Start.Add(-w.settings.Window) < state.Rejections.KnownFrom {
-			continue
-		}
-		candidates = append(candidates, claim.Trace)
-		rulesFrom = max(rulesFrom, state.Identity.GetRules(claim.Trace.Start).From)
-		for _, service := range services {
-			rejectedServices[service] = true
+		start := claim.Trace.Start
+		if len(state.ListRejectedServices(start)) > 0 && start.Add(-w.settings.Window) >= state.Rejections.KnownFrom {
+			candidates = append(candidates, claim.Trace)
 		}
 	}
-	m.intact, m.recent = w.findIntact(ctx, state, candidates)
-	m.adjacent = w.getAdjacentOperations(ctx, state, rejectedServices, rulesFrom)
+	m.intact = w.findIntact(ctx, state, candidates)
 	return m, ctx.Err()
 }
 
-// getMark returns the mark of the record for trace. encodedShape is nil if the trace has not been read.
+// getMark returns the mark of the record for trace. encodedShape is nil for a large trace, which has not been read.
 func (m *marker) getMark(trace model.TraceKey, encodedShape []byte) registry.Mark {
-	switch m.recordAdjacency(encodedShape); {
-	case trace.Start < m.state.GetStoredMarksStart():
+	switch hasNovelty := registry.HasNovelty(m.state, trace.Start); {
+	case !hasNovelty && trace.Start < m.state.GetStoredMarksStart():
 		return registry.NoMark
-	case m.mayBePartial(trace, encodedShape), encodedShape == nil && m.state.IsNearSilence(trace.Start):
+	case m.mayBePartial(trace, encodedShape), encodedShape == nil && !hasNovelty:
 		return registry.Partial
 	}
 	return registry.Whole
 }
 
+// getLargeMark returns the mark of a large trace whose claim got claimMark from getMark.
+func (m *marker) getLargeMark(claimMark registry.Mark, trace model.TraceKey, encodedShape []byte) registry.Mark {
+	if registry.HasNovelty(m.state, trace.Start) && m.hasLimitedService(trace.Start, encodedShape) {
+		return registry.Partial
+	}
+	return claimMark
+}
+
 func (m *marker) mayBePartial(trace model.TraceKey, encodedShape []byte) bool {
-	return m.state.MayBePartial(trace.Start) || m.mayBeCut(trace, encodedShape)
+	if m.state.MayBePartial(trace.Start) {
+		return true
+	}
+	return len(m.state.ListRejectedServices(trace.Start)) > 0 &&
+		(!m.intact[trace] || encodedShape != nil && m.hasLimitedService(trace.Start, encodedShape))
 }
 
-func (m *marker) recordAdjacency(encodedShape []byte) {
-	if len(m.state.Rejections.Periods) == 0 {
-		return
-	}
-	if flow, err := m.shapes.Decode(encodedShape); err == nil {
-		for _, service := range m.services {
-			isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
-			m.cache.addRecent(service, flow.ListAdjacentOperations(nil, isLimited, m.names))
-		}
-	}
-}
-
-// mayBeCut reports whether a service's limit may have kept spans of trace from arriving.
-func (m *marker) mayBeCut(trace model.TraceKey, encodedShape []byte) bool {
-	services := m.state.ListRejectedServices(trace.Start)
-	if len(services) == 0 {
+// hasLimitedService reports whether encodedShape has a service whose limit has rejected spans near start.
+func (m *marker) hasLimitedService(start model.Time, encodedShape []byte) bool {
+	limits := m.state.ListRejectedServices(start)
+	if len(limits) == 0 {
 		return false
 	}
 	flow, err := m.shapes.Decode(encodedShape)
-	if !m.intact[trace] || err != nil {
-		return true
+	return err != nil || flow.MayHaveService(func(service string) bool {
+		return slices.ContainsFunc(limits, func(limit string) bool { return quota.IsNamedBy(service, limit) })
+	})
+}
+
+// markLimitedSubsets sets MayBePartial in those of verdicts whose match has a limited service. An exporter whose
+// requests are refused drops spans that no node ever sees. The three slices have equal lengths.
+func (w *worker) markLimitedSubsets(
+	ctx context.Context, verdicts []registry.Verdict, candidates []subset.Candidate, matches []subset.Match,
+) error {
+	var newestStart model.Time
+	for index := range candidates {
+		newestStart = max(newestStart, candidates[index].Start)
 	}
-	for _, service := range services {
-		isLimited := func(name string) bool { return quota.IsNamedBy(name, service) }
-		for _, operations := range [...]map[uint64]bool{m.adjacent[service], m.recent[service]} {
-			if operations == nil || flow.MayLackService(isLimited, operations, m.names) {
-				return true
+	state, err := w.waitForFinalPeriods(ctx, newestStart)
+	if err != nil {
+		return err
+	}
+	subsets := map[registry.RecordKey][]int{}
+	for index, match := range matches {
+		if match.IsFound() && len(state.ListRejectedServices(candidates[index].Start)) > 0 {
+			container := registry.RecordKey{Bucket: match.End.Add(-w.settings.Bucket), Fingerprint: match.Fingerprint}
+			subsets[container] = append(subsets[container], index)
+		}
+	}
+	m := &marker{state: state}
+	for keys := range slices.Chunk(slices.SortedFunc(maps.Keys(subsets), registry.RecordKey.Compare), containerBatchSize) {
+		records, err := w.config.Shards.GetRecords(ctx, keys, registry.WithoutCounts)
+		if err != nil {
+			return err
+		}
+		for position, record := range records {
+			for _, index := range subsets[keys[position]] {
+				// A record that has just expired may have had the service.
+				verdicts[index].MayBePartial = record == nil || m.hasLimitedService(candidates[index].Start, record.Shape)
 			}
 		}
 	}
-	return false
+	return nil
 }

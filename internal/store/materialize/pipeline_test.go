@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -38,6 +40,8 @@ type trace struct {
 	isIncomplete      bool
 	hasExternalParent bool
 	isLost            bool
+	// children has a bit for each child of the root.
+	children int
 	// copyCount is the number of further requests that have the same spans.
 	copyCount int
 	links     []model.TraceID
@@ -69,7 +73,17 @@ func (t *trace) getFingerprint() model.Fingerprint {
 
 func (t *trace) encodeSpans() []byte {
 	traces := ptrace.NewTraces()
-	span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	spans := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+	for bit := range bits.Len(uint(t.children)) {
+		if t.children>>bit&1 == 1 {
+			child := spans.AppendEmpty()
+			child.SetTraceID(pcommon.TraceID(t.ID))
+			child.SetSpanID(pcommon.SpanID{2, byte(bit)})
+			child.SetParentSpanID(pcommon.SpanID{1})
+			child.SetName(strconv.Itoa(bit))
+		}
+	}
+	span := spans.AppendEmpty()
 	span.SetTraceID(pcommon.TraceID(t.ID))
 	span.SetSpanID(pcommon.SpanID{1})
 	span.SetStartTimestamp(pcommon.Timestamp(t.Start))
@@ -106,22 +120,24 @@ type pipeline struct {
 	// chunkDelay is the duration of each fetch of a trace that has copies.
 	chunkDelay time.Duration
 	// traceSize is the size in bytes that FetchTraces assumes for each fragment.
-	traceSize    int
-	memoryBudget int64
-	flushExport  func(context.Context, model.Shard, model.Time) error
+	traceSize        int
+	memoryBudget     int64
+	shapeIndexBudget int64
+	flushExport      func(context.Context, model.Shard, model.Time) error
 }
 
 func newPipeline(seed uint64, traces []*trace) *pipeline {
 	p := &pipeline{
 		traces: slices.Clone(traces), random: rand.New(rand.NewPCG(seed, 1)), unblocked: make(chan struct{}),
 		windows: map[model.TraceID][]assembly.Window{}, incoming: map[model.TraceID][]assembly.IncomingLink{},
-		lookback: lookback,
+		lookback: lookback, shapeIndexBudget: 8 << 20,
 	}
 	slices.SortStableFunc(p.traces, func(a, b *trace) int { return cmp.Compare(a.Start, b.Start) })
 	for index, t := range p.traces {
 		p.windows[t.ID] = append(p.windows[t.ID], assembly.Window{
-			Start: t.Start, Fingerprint: t.getFingerprint(), SpanCount: 1, LinkTargets: t.links,
-			IsComplete: !t.isIncomplete, Positions: slices.Repeat([]model.Position{{Ordinal: uint32(index)}}, 1+t.copyCount),
+			Start: t.Start, Fingerprint: t.getFingerprint(), SpanCount: 1 + bits.OnesCount(uint(t.children)),
+			LinkTargets: t.links,
+			IsComplete:  !t.isIncomplete, Positions: slices.Repeat([]model.Position{{Ordinal: uint32(index)}}, 1+t.copyCount),
 			HasExternalParent: t.hasExternalParent,
 		})
 		for _, target := range t.links {

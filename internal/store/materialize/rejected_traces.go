@@ -36,8 +36,6 @@ type rejectionsResponse struct {
 	Process model.Process
 	// Indexes lists the traces of which Process may have rejected a span.
 	Indexes []int
-	// Adjacent is the result of listRecent.
-	Adjacent map[string][]uint64
 }
 
 // rejectionFilter has the IDs of the traces with spans that were rejected in times.
@@ -92,7 +90,7 @@ func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releaseFilters(state)
-	response := &rejectionsResponse{Process: s.config.Process, Adjacent: s.adjacencies.listRecent()}
+	response := &rejectionsResponse{Process: s.config.Process}
 	for index, trace := range request.Traces {
 		hash, near := xxh3.Hash(trace.ID[:]), state.GetNearRange(model.TimeRange{From: trace.Start, To: trace.Start + 1})
 		if slices.ContainsFunc(r.filters, func(filter rejectionFilter) bool {
@@ -105,15 +103,12 @@ func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest
 }
 
 // findIntact returns those of traces of which no live member of state has rejected a span. It returns none if a member
-// does not answer. adjacent joins their rejectionsResponse.Adjacent, with nil for a service at maxRecentCount.
+// does not answer.
 func (s *Service) findIntact(
 	ctx context.Context, state *metadata.State, traces []model.TraceKey,
-) (intact map[model.TraceKey]bool, adjacent map[string]map[uint64]bool) {
+) map[model.TraceKey]bool {
 	var mutex sync.Mutex
-	intact, adjacent = make(map[model.TraceKey]bool, len(traces)), map[string]map[uint64]bool{}
-	for _, service := range state.Rejections.Periods.ListServices() {
-		adjacent[service] = map[uint64]bool{}
-	}
+	intact := make(map[model.TraceKey]bool, len(traces))
 	for _, trace := range traces {
 		intact[trace] = true
 	}
@@ -136,17 +131,9 @@ func (s *Service) findIntact(
 			for _, index := range response.Indexes {
 				delete(intact, traces[index])
 			}
-			for service, operations := range response.Adjacent {
-				if len(operations) == maxRecentCount {
-					adjacent[service] = nil
-				}
-				for index := 0; index < len(operations) && adjacent[service] != nil; index++ {
-					adjacent[service][operations[index]] = true
-				}
-			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
-	return intact, adjacent
+	return intact
 }

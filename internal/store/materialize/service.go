@@ -1,7 +1,8 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
-// Seven independent workers run on the leader of each shard: for the claims of complete flows, for
-// incomplete shapes, for links, for the claims of large traces, for late marks, for merging segments and for retention.
+// Nine independent workers run on the leader of each shard: for the claims of complete flows, for incomplete shapes,
+// for links, for the claims of large traces, for the shape index, for the verdicts on new flows, for late marks, for
+// merging segments and for retention.
 // The first three each use a fetcher that the node's shards share. A large group or trace therefore never delays
 // another representative. A worker keeps nothing that it cannot read from the shard, so it handles an error, or a
 // change of leader, by starting again.
@@ -30,6 +31,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/subset"
 	"flowdedup/internal/stream"
 )
 
@@ -61,13 +63,11 @@ type Streams interface {
 
 // Shards reaches the shards that any node leads. registry.Client implements it.
 type Shards interface {
-	GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*registry.ShardSummary, error)
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
-	VisitAdjacentOperations(
-		ctx context.Context, shard model.Shard, query registry.AdjacencyQuery, visit func([]uint64) error,
-	) error
-	VisitFragments(ctx context.Context, shard model.Shard, query registry.FragmentQuery, visit func([]int) error) error
+	GetRecords(ctx context.Context, keys []registry.RecordKey, detail registry.Detail) ([]*registry.Record, error)
+	WaitForRecords(ctx context.Context, shard model.Shard, start model.Time) (storedTo model.Time, err error)
+	FindContainers(ctx context.Context, shard model.Shard, candidates []subset.Candidate) ([]subset.Match, error)
 }
 
 // Config configures a Service.
@@ -81,6 +81,8 @@ type Config struct {
 	MemoryBudget int64
 	// FilterBudget bounds the bytes in which the node remembers the traces that service limits have cut.
 	FilterBudget int64
+	// ShapeIndexBudget bounds the bytes of the shape indexes of the shards that this node leads.
+	ShapeIndexBudget int64
 	// Transport may be nil if no service is limited.
 	Transport *transport.Transport
 	Process   model.Process
@@ -101,6 +103,8 @@ type Service struct {
 	fetchedBytes   prometheus.Counter
 	lostTraces     prometheus.Counter
 	restarts       prometheus.Counter
+	newFlows       prometheus.Counter
+	subsetFlows    prometheus.Counter
 	traversalSizes prometheus.Histogram
 
 	completeFetcher, incompleteFetcher, linkFetcher *fetcher
@@ -110,7 +114,6 @@ type Service struct {
 	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
 	lateCursors []atomic.Int64
 	rejected    rejectedTraces
-	adjacencies adjacencyCache
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -125,6 +128,9 @@ func New(config Config) *Service {
 		lostTraces: factory.NewCounter("lost_traces_total",
 			"Traces that were not stored because spans were declared lost."),
 		restarts: factory.NewCounter("worker_restarts_total", "Restarts of a worker after an error."),
+		newFlows: factory.NewCounter("new_flows_total", "Never-seen flows that were found to be new."),
+		subsetFlows: factory.NewCounter("subset_flows_total",
+			"Never-seen flows that were found to be subsets of an earlier shape."),
 		traversalSizes: factory.NewHistogram("traversal_entries",
 			"Traces and links that a link traversal had in memory when it committed.",
 			prometheus.ExponentialBuckets(1<<10, 4, 6)),
@@ -132,7 +138,6 @@ func New(config Config) *Service {
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
 	s.linkFetcher = newFetcher(s, true)
-	s.adjacencies.searches, s.adjacencies.recent = map[string]*adjacency{}, map[string]map[uint64]time.Time{}
 	if config.Transport != nil {
 		rejectionsMethod.Handle(config.Transport, s.handleRejections)
 	}
@@ -147,7 +152,8 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{
-			Service: s, shard: shard, logger: s.config.Logger.With("shard", id), linkCommitLock: semaphore.NewWeighted(1),
+			Service: s, shard: shard, shardID: model.Shard(id), logger: s.config.Logger.With("shard", id),
+			linkCommitLock: semaphore.NewWeighted(1),
 		}
 		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
 	}
@@ -158,9 +164,9 @@ func (s *Service) Run(ctx context.Context) error {
 // worker is what the workers of one shard share.
 type worker struct {
 	*Service
-	shard        *registry.Shard
-	logger       *slog.Logger
-	searchBudget searchBudget
+	shard   *registry.Shard
+	logger  *slog.Logger
+	shardID model.Shard
 	// largeJob belongs to the link worker, and is nil unless a job is running or its result is unused.
 	largeJob *largeJob
 	// closedBefore is the time before which the link worker treats buckets as expired, although the shard still has them.
@@ -186,6 +192,8 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
 	startWorker("large", func(ctx context.Context) error { return w.runClaims(ctx, registry.LargeClaims) })
 	startWorker("links", w.runLinks)
+	startWorker("shape index", w.runShapeIndex)
+	startWorker("novelty", w.runNovelty)
 	startWorker("late marks", w.runLateMarks)
 	startWorker("merges", w.shard.RunMerges)
 	startWorker("retention", w.runRetention)

@@ -99,6 +99,7 @@ func (m *traceMerger) finishTrace() (*storedTrace, error) {
 		return nil, fmt.Errorf("trace %s has %d spans, expected at least %d", m.source.id, spanCount, m.source.SpanCount)
 	}
 	if m.result = (storedTrace{spanCount: spanCount}); m.needsShape {
+		m.builder.IsBeforeVersion6 = !m.config.Metadata.GetState().AllowsFormat(model.FormatVersion6)
 		m.result.shape = m.builder.Encode(m.source.SpanCount, m.source.DurationBand)
 	}
 	return &m.result, nil

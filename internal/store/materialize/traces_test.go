@@ -116,14 +116,16 @@ func TestLargeTraceWaitsForTheMetadataOfItsWindow(t *testing.T) {
 	})
 }
 
-func TestLargeTraceDelaysNoLaterBucket(t *testing.T) {
+func TestLargeTraceDelaysNoLaterBucketOfKnownFlows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		large, target := newLargeTrace(newTrace(1, 0, 2, 3)), newTrace(3, 1, 0)
-		p := newPipeline(1, []*trace{large, target, newTrace(2, bucket, 4), newLargeTrace(newTrace(4, 2*bucket, 6))})
+		large, target := newLargeTrace(newTrace(1, interval, 2, 3)), newTrace(3, interval+1, 0)
+		p := newPipeline(1, []*trace{
+			newTrace(0, 0, 4), large, target, newTrace(2, bucket, 4), newLargeTrace(newTrace(4, 2*bucket, 6)),
+		})
 		p.traceSize, p.blockedID = 1<<30, large.ID
 		f := startFixture(t, 1, p)
 		f.reportUntilDeadline(origin + bucket)
-		require.EqualValues(t, 1, f.getTotals().CompleteCount)
+		require.EqualValues(t, 2, f.getTotals().CompleteCount)
 		for range 2 {
 			for index, expected := range []bool{false, true, false, true} {
 				require.Equal(t, expected, f.isSealed(origin+model.Time(index)*bucket), "bucket %d", index)

@@ -31,6 +31,7 @@ const (
 	markLateCommand
 	exportProgressCommand
 	registerPacksCommand
+	judgeCommand
 )
 
 var errMalformed = errors.New("registry value is truncated or malformed")

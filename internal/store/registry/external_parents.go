@@ -11,11 +11,6 @@ import (
 
 func getParentKey(record RecordKey) key { return newKey(parentTable).addRecord(record) }
 
-// GetShape returns the Shape that a result of GetHeaders omits.
-func (s *Snapshot) GetShape(header *Header) []byte {
-	return s.readDataList([]Location{header.shapeLocation})[0]
-}
-
 // setExternalParents applies Outcome.ExternalParents.
 func (m *machine) setExternalParents(keys []RecordKey) {
 	m.changeRecords(keys, func(record RecordKey, header *Header) bool {
@@ -75,10 +70,11 @@ func (m *machine) announceRecords(records []*Record) {
 	m.addLargeClaims(flows, nil, func(mark Mark, _ model.Time) bool { return mark == Partial })
 	for index, record := range records {
 		flow := &flows[index]
-		flow.addBucket(record.Key.Bucket, record.Mark == Partial)
+		flow.addBucket(record.Key.Bucket, record.Mark == Partial && record.Novelty == NoNovelty)
 		flow.addRecord(record, m.settings)
 		builder.AddEntry(flow.Fingerprint[:], flow.appendEntry(nil))
 		m.batch.Set(newKey(headerTable).addRecord(record.Key), appendHeader(nil, &record.Header))
 	}
 	m.changeSegments(segmentChange{Table: flowIndex, Added: builder.Finish()})
+	m.enqueueFirstRecords(packFirstRecords(records))
 }

@@ -41,18 +41,11 @@ func (f *Flow) IsKnownBefore(end model.Time) bool { return f.IsAnnounced && f.Fi
 func (s *Snapshot) visitFlowShapes(
 	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool, visit func(*shape.Shape),
 ) (next []byte) {
-	return s.visitKeyedShapes(rows, buckets, isSelected, func(_ model.Fingerprint, flow *shape.Shape) { visit(flow) })
-}
-
-// visitKeyedShapes is visitFlowShapes with the fingerprint of each flow.
-func (s *Snapshot) visitKeyedShapes(
-	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool, visit func(model.Fingerprint, *shape.Shape),
-) (next []byte) {
 	shapes := new(shape.Decoder)
-	addShape := func(fingerprint model.Fingerprint, encoded []byte) {
+	addShape := func(encoded []byte) {
 		decoded, err := shapes.Decode(encoded)
 		if s.recordError(err); err == nil {
-			visit(fingerprint, decoded)
+			visit(decoded)
 		}
 	}
 	var flow Flow
@@ -62,7 +55,7 @@ func (s *Snapshot) visitKeyedShapes(
 		switch length, end := flow.Runs.MeasureOverlap(buckets); {
 		case length == 0 || !isSelected(&flow):
 		case flow.Shape != nil:
-			addShape(fingerprint.readID(), flow.Shape)
+			addShape(flow.Shape)
 		default:
 			missing = append(missing, RecordKey{Bucket: end.Add(-s.machine.settings.Bucket), Fingerprint: fingerprint.readID()})
 			return struct{}{}, maxPageSize / maxKeysPerCall
@@ -73,7 +66,7 @@ func (s *Snapshot) visitKeyedShapes(
 		if record == nil {
 			s.recordError(errMalformed)
 		} else {
-			addShape(record.Key.Fingerprint, record.Shape)
+			addShape(record.Shape)
 		}
 	}
 	return next

@@ -270,9 +270,8 @@ func (s *Snapshot) buildFlowSegment(
 			flow.Shape, copiedSize = first.Shape, copiedSize+len(first.Shape)
 		}
 		for flow.Runs = runs[:0]; len(records) > 0 && records[0].Key.Fingerprint == flow.Fingerprint; records = records[1:] {
-			// A fragment can have the fingerprint of a flow with an external parent, which is then still new.
-			isPartial := records[0].Mark.IsPartial(state, records[0].Representative.Start) || !records[0].IsAnnounced()
-			flow.addBucket(records[0].Key.Bucket, isPartial)
+			isMarked := records[0].Mark.IsPartial(state, records[0].Representative.Start)
+			flow.addBucket(records[0].Key.Bucket, !records[0].isEvidenceOfFlow(isMarked))
 			flow.addRecord(records[0], s.machine.settings)
 		}
 		runs, value = flow.Runs, flow.appendEntry(value[:0])
@@ -289,14 +288,17 @@ func sortByFingerprint(records []*Record) {
 	})
 }
 
-// addRecord adds record, whose bucket is after those of f, and sets its FirstSeen and FirstWhole.
+// addRecord adds record, whose bucket is after those of f, and sets its FirstSeen, FirstWhole and Novelty.
 func (f *Flow) addRecord(record *Record, settings model.Settings) {
 	record.FirstSeen, f.IsAnnounced = f.FirstSeen, f.IsAnnounced || record.IsAnnounced()
 	f.Runs.addRun(settings.GetBucket(record.Key.Bucket))
-	if record.Mark == Whole {
+	if record.hasFirstWhole() {
 		record.FirstWhole = f.FirstWhole
 	}
-	if record.Mark == Partial || record.Mark == Whole && !record.IsAnnounced() {
+	if record.Novelty == KnownFlow && record.IsAnnounced() && f.FirstWhole == record.Key.Bucket {
+		record.Novelty = PendingFlow
+	}
+	if record.Mark != NoMark && !record.isEvidenceOfFlow(record.Mark == Partial) {
 		f.PartialRuns.addRun(settings.GetBucket(record.Key.Bucket))
 	}
 }

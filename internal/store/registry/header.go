@@ -5,21 +5,29 @@ import "flowdedup/internal/platform/model"
 // externalParentFlag is added to a header's queue number. Only runs of format version 4 lead to it.
 const externalParentFlag = 0x40
 
-// markShift is the position of a header's Mark in that number. With the mark Whole, FirstWhole ends the header.
-const markShift = 7
+// The positions of a header's Mark and Novelty in that number.
+const (
+	markShift    = 7
+	noveltyShift = 9
+)
+
+func (h *Header) hasFirstWhole() bool { return h.Mark == Whole || h.Novelty != NoNovelty }
 
 func appendHeader(data key, header *Header) []byte {
 	data = appendLocation(appendLocation(data.addTrace(header.Representative), header.location), header.shapeLocation)
 	data = appendFlaggedTime(data, 0, header.StoredAt, header.IsComplete)
 	data = appendFlaggedTime(data, 0, header.FirstSeen, header.IsTruncated)
 	data = appendVarints(data, uint64(header.SpanCount), uint64(header.MemberCount), uint64(header.UnresolvedCount))
-	queueAndFlags := uint64(header.task.Queue) | uint64(header.Mark)<<markShift
+	queueAndFlags := uint64(header.task.Queue) | uint64(header.Mark)<<markShift | uint64(header.Novelty)<<noveltyShift
 	if header.HasExternalParent {
 		queueAndFlags |= externalParentFlag
 	}
 	data = appendVarints(data, queueAndFlags, uint64(header.task.Anchor), header.task.Number)
-	if header.Mark == Whole {
+	if header.hasFirstWhole() {
 		data = appendVarints(data, uint64(header.FirstWhole-header.FirstSeen))
+	}
+	if header.Novelty == SubsetFlow {
+		data = data.addID(header.SubsetOf)
 	}
 	return data
 }
@@ -35,8 +43,12 @@ func (d *decoder) readHeader() (header Header) {
 	header.HasExternalParent = queueAndFlags&externalParentFlag != 0
 	queue := Queue(queueAndFlags % externalParentFlag)
 	header.task = TaskID{Queue: queue, Anchor: model.Time(d.readVarint()), Number: d.readVarint()}
-	if header.Mark = Mark(queueAndFlags >> markShift); header.Mark == Whole {
+	header.Mark, header.Novelty = Mark(queueAndFlags%(1<<noveltyShift)>>markShift), Novelty(queueAndFlags>>noveltyShift)
+	if header.hasFirstWhole() {
 		header.FirstWhole = header.FirstSeen + model.Time(d.readVarint())
+	}
+	if header.Novelty == SubsetFlow {
+		header.SubsetOf = d.readID()
 	}
 	return header
 }

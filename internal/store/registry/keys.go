@@ -37,6 +37,7 @@ const (
 	segmentTable        table = 'x'
 	parentTable         table = 'y'
 	unfinishedPackTable table = 'P'
+	firstRecordTable    table = 'F'
 	lateSumTable        table = 'z'
 )
 

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
@@ -33,7 +31,6 @@ type machine struct {
 	lossyBuckets []model.TimeRange
 
 	lastDecoded atomic.Pointer[decodedState]
-	partFilter  partFilter
 
 	mutex                 sync.Mutex
 	published             ShardState
@@ -44,8 +41,7 @@ type machine struct {
 
 func newMachine(shard model.Shard, settings model.Settings) *machine {
 	return &machine{
-		partFilter: partFilter{lock: semaphore.NewWeighted(1)},
-		shard:      shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
+		shard: shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
 		published: newShardState(shard, settings.Origin),
 	}
 }
@@ -93,6 +89,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.recordExportProgress)
 	case registerPacksCommand:
 		result = applyBody(m, body, m.registerPacks)
+	case judgeCommand:
+		result = applyBody(m, body, m.applyJudgement)
 	}
 	m.advanceSealing()
 	return result, m.err
@@ -100,7 +98,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 
 func validateCommand(command []byte) error {
 	if len(command) < 2 || command[0] < baseVersion || command[0] > formatVersion ||
-		commandKind(command[1]) < reportCommand || commandKind(command[1]) > registerPacksCommand {
+		commandKind(command[1]) < reportCommand || commandKind(command[1]) > judgeCommand {
 		return fmt.Errorf("registry command has unknown version and kind %v; this program supports versions up to %d",
 			command[:min(len(command), 2)], formatVersion)
 	}

@@ -27,26 +27,38 @@ func (m Mark) IsPartial(state *metadata.State, start model.Time) bool {
 	return m == Partial || m == NoMark && state.MayBePartial(start)
 }
 
-// fragmentFlag is added to a large claim's mark, except to NoMark, if the trace does not announce its flow.
-const fragmentFlag Action = 0x40
+// The flags that are added to a large claim's mark, except to NoMark.
+const (
+	// fragmentFlag is for a trace that does not announce its flow.
+	fragmentFlag Action = 0x40
+	// noveltyFlag is for a record that gets a Novelty.
+	noveltyFlag Action = 0x20
+)
 
 // NewLargeClaim returns the task that stores claim separately. The task keeps mark and isAnnounced, because the flow's
 // next record may be stored first.
-func NewLargeClaim(claim Member, anchor model.Time, mark Mark, isAnnounced bool) Task {
+func NewLargeClaim(claim Member, anchor model.Time, mark Mark, isAnnounced, hasNovelty bool) Task {
 	task := Task{ID: TaskID{Queue: LargeClaims, Anchor: anchor}, Action: Action(mark), Members: []Member{claim}}
 	if mark != NoMark && !isAnnounced {
 		task.Action |= fragmentFlag
+	}
+	if hasNovelty {
+		task.Action |= noveltyFlag
 	}
 	return task
 }
 
 // GetMark returns the mark of a task of LargeClaims.
-func (t Task) GetMark() Mark { return Mark(t.Action &^ fragmentFlag) }
+func (t Task) GetMark() Mark { return Mark(t.Action &^ (fragmentFlag | noveltyFlag)) }
 
-// SetMarks sets the mark of each record that PutRepresentative has added.
-func (w *Writer) SetMarks(getMark func(trace model.TraceKey, encodedShape []byte) Mark) {
+// SetMarks sets the mark of each record that PutRepresentative has added, and lets Commit find those that are pending.
+// The frontier of state must have passed the records.
+func (w *Writer) SetMarks(state *metadata.State, getMark func(trace model.TraceKey, encodedShape []byte) Mark) {
 	for _, record := range w.records {
 		record.Mark = getMark(record.Representative, record.Shape)
+		if HasNovelty(state, record.Representative.Start) {
+			record.Novelty = KnownFlow
+		}
 	}
 }
 
@@ -66,7 +78,8 @@ func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, isPartial func(mar
 				func(flow Flow, target model.Fingerprint) int { return flow.Fingerprint.Compare(target) })
 			if isFound && task.ID.Queue == LargeClaims {
 				isFragment := task.Action&fragmentFlag != 0 && !s.hasRow(getParentKey(claim.Record))
-				flows[index].addBucket(claim.Record.Bucket, isFragment || isPartial(task.GetMark(), claim.Trace.Start))
+				isExcluded := task.Action&noveltyFlag == 0 && isPartial(task.GetMark(), claim.Trace.Start)
+				flows[index].addBucket(claim.Record.Bucket, isFragment || isExcluded)
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
 )
 
 type request[Argument any] struct {
@@ -51,12 +50,6 @@ type scan struct {
 	WithShapes bool `cbor:",omitempty"`
 	// Sought is for findFeaturesMethod.
 	Sought *featureQuery `cbor:",omitempty"`
-	// Adjacency is for findAdjacentMethod.
-	Adjacency *AdjacencyQuery `cbor:",omitempty"`
-	// Candidates, NameRules and DelayedServices are for findFragmentsMethod.
-	Candidates      []shape.Parts    `cbor:",omitempty"`
-	NameRules       []model.NameRule `cbor:",omitempty"`
-	DelayedServices []string         `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
 }

@@ -53,7 +53,7 @@ const (
 	// CheckExternalParent is for IncompleteClaims. Each member is a repeat with an external parent, which its record may
 	// lack.
 	CheckExternalParent
-	// CheckFragment is for IncompleteClaims. Each member's record keeps the mark Partial only if it may be a fragment.
+	// CheckFragment is for IncompleteClaims. Only releases before model.FormatVersion6 create it.
 	CheckFragment
 	// AddLargeMember is for DeferredIndirectLinks. See NewLargeMemberTask.
 	AddLargeMember

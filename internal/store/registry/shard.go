@@ -29,6 +29,7 @@ type Shard struct {
 	openedAt time.Time
 	// writtenBytes is the size of what this node's Writers have proposed.
 	writtenBytes atomic.Int64
+	shapeIndex   publishedIndex
 }
 
 // RunWhileLeader calls lead for each term in which this node leads the shard, until ctx ends.

@@ -98,6 +98,7 @@ func (s *ShardState) updateProgress() {
 	for _, anchor := range s.QueueHeads {
 		s.Progress.Cursor = min(s.Progress.Cursor, anchor)
 	}
+	s.Progress.Cursor = min(s.Progress.Cursor, cmp.Or(s.UnjudgedFrom, noAnchor))
 }
 
 func (s *Snapshot) recordError(err error) { s.err = cmp.Or(s.err, err) }

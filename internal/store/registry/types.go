@@ -57,8 +57,11 @@ type Header struct {
 	// FirstSeen is Flow.FirstSeen at StoredAt.
 	FirstSeen model.Time
 	Mark      Mark
-	// FirstWhole is Flow.FirstWhole at the time when the record got the mark Whole, and otherwise zero.
+	// FirstWhole is Flow.FirstWhole at the time when the record got a Novelty or the mark Whole, and otherwise zero.
 	FirstWhole model.Time
+	Novelty    Novelty
+	// SubsetOf is zero unless Novelty is SubsetFlow.
+	SubsetOf model.Fingerprint
 	// SpanCount counts the spans of the representative.
 	SpanCount int
 	// MemberCount includes the representative.
@@ -186,6 +189,8 @@ type ShardState struct {
 	// QueueHeads holds the lowest Anchor in each queue, or the maximum time if the queue is empty.
 	QueueHeads     [queueCount]model.Time
 	NextTaskNumber uint64
+	// UnjudgedFrom is the lowest anchor of a batch of first records, or zero.
+	UnjudgedFrom model.Time `cbor:",omitempty"`
 	// LastActivated holds the last task that LinkUpdate.Activated took from each queue.
 	LastActivated [queueCount]TaskID
 	// ProvisionalFrom is the start of the oldest bucket that has a provisional group, or zero.
@@ -241,8 +246,8 @@ type Flow struct {
 	FirstSeen model.Time
 	// Runs lists the maximal ranges of consecutive retained buckets, in ascending order.
 	Runs Runs
-	// FirstWhole is the start of the first bucket whose record is not partial, which may have expired, or NoWholeRecord.
-	// It is zero if all records have NoMark. PartialRuns is the part of Runs whose records are Partial or fragments.
+	// PartialRuns is the part of Runs whose records are fragments, or are Partial and have NoNovelty. FirstWhole is the
+	// start of the first other bucket, which may have expired, or NoWholeRecord. It is zero if all records have NoMark.
 	FirstWhole  model.Time `cbor:"-"`
 	PartialRuns Runs       `cbor:"-"`
 	// Shape is the Header.Shape of one of the flow's records, or empty. Only Client.VisitFlowsWithShapes returns it.

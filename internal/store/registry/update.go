@@ -31,8 +31,7 @@ type Outcome struct {
 	Links *LinkUpdate `cbor:",omitempty"`
 	// LossyBuckets lists the buckets in which to set MayHaveLostSpans.
 	LossyBuckets []model.Time `cbor:",omitempty"`
-	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans, or come
-	// from NewFragmentChecks.
+	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans.
 	Claims []Task `cbor:",omitempty"`
 	// ExternalParents lists the records in which to set HasExternalParent, now or when they are stored. It needs
 	// model.FormatVersion5.
@@ -52,6 +51,8 @@ type update struct {
 	Time     model.Time
 	// Representatives packs the members whose records the rows create, as appendMembers does.
 	Representatives []byte `cbor:",omitempty"`
+	// FirstRecords is the result of packFirstRecords for those records.
+	FirstRecords []byte `cbor:",omitempty"`
 	// Created holds the totals of those records.
 	Created  []BucketSummary `cbor:",omitempty"`
 	Segments []segmentChange `cbor:",omitempty"`
@@ -100,6 +101,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	if len(body.Representatives) > 0 {
 		m.putTask(Task{ID: body.Required[0].getNextID()}, body.Representatives)
 		m.appendAdditions(body.Representatives, body.Time)
+		m.enqueueFirstRecords(body.FirstRecords)
 	}
 	m.setExternalParents(append(m.takePendingParents(&body), body.ExternalParents...))
 	m.setPartialMarks(body.PartialRecords)

@@ -1,0 +1,120 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/subset"
+)
+
+// containerPageSize is the number of flows that readContainers reads at once.
+const containerPageSize = 1024
+
+// visitShapes calls visit with the shape of each of headers that is not nil, until it returns false. It has about
+// maxPageSize bytes of them in memory.
+func (s *Snapshot) visitShapes(headers []*Header, visit func(index int, flow *shape.Shape) bool) {
+	var shapes shape.Decoder
+	for from := 0; from < len(headers) && s.err == nil; {
+		var indexes []int
+		var locations []Location
+		for size := 0; from < len(headers) && size < maxPageSize; from++ {
+			if header := headers[from]; header != nil {
+				indexes, locations = append(indexes, from), append(locations, header.shapeLocation)
+				size += header.shapeLocation.size
+			}
+		}
+		for position, encoded := range s.readDataList(locations) {
+			flow, err := shapes.Decode(encoded)
+			s.recordError(err)
+			if s.err != nil || !visit(indexes[position], flow) {
+				return
+			}
+		}
+	}
+}
+
+func appendContainer(
+	containers []subset.Container, fingerprint model.Fingerprint, lifetime model.TimeRange, flow *shape.Shape,
+) []subset.Container {
+	container, isValid := subset.NewContainer(fingerprint, lifetime, flow)
+	if !isValid {
+		return containers
+	}
+	return append(containers, container)
+}
+
+// readContainers returns the containers of a page of the flows from the key from on, and page.Next. No candidate opens
+// before the bucket at exactFrom, so only the later flows need the header of their first record.
+func (s *Snapshot) readContainers(from key, exactFrom model.Time) (containers []subset.Container, next []byte) {
+	var keys []RecordKey
+	var lifetimes []model.TimeRange
+	var shapes shape.Decoder
+	var flow Flow
+	exactFrom = max(exactFrom, s.State.ExpiredBefore)
+	rows := scan{Lower: from, Upper: newKey(flowTable).getEnd(), PageSize: containerPageSize}
+	next = readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (_ struct{}, size int) {
+		s.recordError(flow.readEntry(value.data))
+		_, end := flow.Runs.MeasureOverlap(model.TimeRange{To: allBuckets})
+		record := RecordKey{Bucket: end.Add(-s.machine.settings.Bucket), Fingerprint: rowKey.readID()}
+		lifetime := model.TimeRange{From: flow.FirstSeen, To: end}
+		if flow.FirstSeen >= exactFrom {
+			record.Bucket = flow.FirstSeen
+		} else if flow.Shape != nil {
+			decoded, err := shapes.Decode(flow.Shape)
+			s.recordError(err)
+			if err == nil {
+				containers = appendContainer(containers, record.Fingerprint, lifetime, decoded)
+			}
+			return struct{}{}, idSize
+		}
+		keys, lifetimes = append(keys, record), append(lifetimes, lifetime)
+		return struct{}{}, idSize
+	}).Next
+	// A first record that is a large trace may not be stored yet. It then follows in a batch of first records.
+	headers := s.GetHeaders(keys)
+	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
+		if lifetimes[index].From >= exactFrom {
+			lifetimes[index].From = headers[index].Representative.Start
+		}
+		containers = appendContainer(containers, keys[index].Fingerprint, lifetimes[index], flow)
+		return true
+	})
+	return containers, next
+}
+
+// readFirstContainers returns the containers of those of keys that are the first records of their shapes.
+func (s *Snapshot) readFirstContainers(keys []RecordKey) (containers []subset.Container) {
+	headers := s.GetHeaders(keys)
+	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
+		if record, header := keys[index], headers[index]; header.FirstSeen == record.Bucket {
+			lifetime := model.TimeRange{From: header.Representative.Start, To: record.Bucket.Add(s.machine.settings.Bucket)}
+			containers = appendContainer(containers, record.Fingerprint, lifetime, flow)
+		}
+		return true
+	})
+	return containers
+}
+
+// getLifetimes returns the times from the first bucket to the end of the last for each of fingerprints, or zero.
+func (s *Snapshot) getLifetimes(fingerprints []model.Fingerprint) []model.TimeRange {
+	flows := make([]Flow, len(fingerprints))
+	for index, fingerprint := range fingerprints {
+		flows[index] = Flow{Fingerprint: fingerprint, FirstSeen: allBuckets}
+	}
+	lifetimes := make([]model.TimeRange, len(flows))
+	for index, end := range s.inheritFlows(flows) {
+		if end != 0 {
+			lifetimes[index] = model.TimeRange{From: flows[index].FirstSeen, To: end}
+		}
+	}
+	return lifetimes
+}
+
+func listRecordKeys(members []Member) []RecordKey {
+	keys := slices.Grow([]RecordKey(nil), len(members))
+	for _, member := range members {
+		keys = append(keys, member.Record)
+	}
+	return keys
+}

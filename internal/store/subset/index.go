@@ -1,0 +1,108 @@
+package subset
+
+import (
+	"math"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+// expiredLifetime starts after every candidate.
+var expiredLifetime = model.TimeRange{From: math.MaxInt64, To: math.MaxInt64}
+
+// Index is an immutable set of containers, in which one may occur twice. The zero value is empty. The methods call
+// yield between small units of work.
+type Index struct{ chunks []*chunk }
+
+// AddContainers returns an index that also has containers, which it reorders. It merges them with the newest chunks
+// while those are of similar size and have at most maxTokenCount tokens together. That bounds the memory of the call.
+func (x Index) AddContainers(containers []Container, maxTokenCount int, yield func()) Index {
+	chunks, tokenCount := slices.Clone(x.chunks), 0
+	for index := range containers {
+		tokenCount += containers[index].CountTokens()
+	}
+	for len(chunks) > 0 {
+		last := chunks[len(chunks)-1]
+		if len(last.postings) > min(2*tokenCount, maxTokenCount-tokenCount) ||
+			len(last.headers)+len(containers) > maxChunkLength {
+			break
+		}
+		chunks, tokenCount = chunks[:len(chunks)-1], tokenCount+len(last.postings)
+		containers = last.appendContainers(slices.Clip(containers))
+	}
+	for part := range slices.Chunk(containers, maxChunkLength) {
+		chunks = append(chunks, buildChunk(part, yield))
+	}
+	return Index{chunks: chunks}
+}
+
+// ExpireContainers returns an index without the containers that have no bucket from expiredBefore on. It passes the
+// fingerprints whose lifetimes end by then to getLifetimes, which returns their current ones, or zero for those that
+// have expired.
+func (x Index) ExpireContainers(
+	expiredBefore model.Time, getLifetimes func([]model.Fingerprint) []model.TimeRange,
+) Index {
+	chunks := slices.Clone(x.chunks)
+	for index, previous := range chunks {
+		var ranks []int
+		var fingerprints []model.Fingerprint
+		for rank, lifetime := range previous.lifetimes {
+			if lifetime.To <= expiredBefore {
+				ranks, fingerprints = append(ranks, rank), append(fingerprints, previous.headers[rank].fingerprint)
+			}
+		}
+		if len(ranks) == 0 {
+			continue
+		}
+		next := *previous
+		next.lifetimes, chunks[index] = slices.Clone(next.lifetimes), &next
+		for position, current := range getLifetimes(fingerprints) {
+			// A shape that has expired and returned is another container.
+			if lifetime := &next.lifetimes[ranks[position]]; current.To == 0 || current.From > lifetime.From {
+				*lifetime, next.expiredCount = expiredLifetime, next.expiredCount+1
+			} else {
+				lifetime.To = current.To
+			}
+		}
+	}
+	return Index{chunks: chunks}
+}
+
+// GetMemorySize returns the bytes of x.
+func (x Index) GetMemorySize() (size int) {
+	for _, c := range x.chunks {
+		size += c.getMemorySize()
+	}
+	return size
+}
+
+// IsMostlyExpired reports whether over half of the containers that take memory have expired.
+func (x Index) IsMostlyExpired() bool {
+	excess := 0
+	for _, c := range x.chunks {
+		excess += 2*c.expiredCount - len(c.headers)
+	}
+	return excess > 0
+}
+
+// FindMatches returns the best container of each of candidates.
+func (x Index) FindMatches(candidates []Candidate, yield func()) []Match {
+	var search chunkSearch
+	matches := make([]Match, len(candidates))
+	for _, search.chunk = range x.chunks {
+		for index := range candidates {
+			if index%yieldInterval == 0 {
+				yield()
+			}
+			search.candidate, search.best = &candidates[index], &matches[index]
+			search.searchUntruncated()
+			if len(search.truncated) > 0 {
+				search.searchTruncated()
+			}
+		}
+	}
+	return matches
+}
+
+// yieldInterval is a number of candidates. Reading the clock costs as much as most searches of a chunk.
+const yieldInterval = 16

@@ -1,0 +1,176 @@
+package subset_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/subset"
+)
+
+func countLabels(flow *shape.Shape) int { return flow.SpanCount - flow.IgnoredCount }
+
+// mayHaveRoot is the rule for roots and duration bands.
+func mayHaveRoot(part, whole *shape.Shape) bool {
+	partKind, wholeKind := part.GetRootKind(), whole.GetRootKind()
+	if wholeKind == shape.SeveralRoots {
+		return false
+	}
+	if partKind == shape.NoRoot || wholeKind == shape.NoRoot {
+		return true
+	}
+	hasEqualLabel := fmt.Sprint(part.GetRoot()) == fmt.Sprint(whole.GetRoot())
+	return (hasEqualLabel || partKind == shape.SharedRoot || wholeKind == shape.SharedRoot) &&
+		(part.DurationThreshold == whole.DurationThreshold ||
+			wholeKind == shape.SharedRoot && part.DurationThreshold < whole.DurationThreshold)
+}
+
+// hasLabels is the rule for labels. It compares their text.
+func hasLabels(part, whole *shape.Shape, mergesSiblings bool) bool {
+	omitted, omitsAny := whole.ListOmittedServices()
+	available := map[string]int{}
+	for _, node := range whole.Nodes {
+		available[fmt.Sprint(whole.Labels[node.Label])]++
+	}
+	size := countLabels(part)
+	for index, node := range part.Nodes {
+		label := part.Labels[node.Label]
+		if part.IsIgnoredOrphan(index) {
+			size--
+			continue
+		}
+		if available[fmt.Sprint(label)] <= 0 && !omitsAny && !slices.Contains(omitted, label.Service) {
+			return false
+		}
+		if !mergesSiblings {
+			available[fmt.Sprint(label)]--
+		}
+	}
+	partOmitted, _ := part.ListOmittedServices()
+	for _, service := range partOmitted {
+		if whole.IsTruncated() && !whole.MayHaveService(func(other string) bool { return other == service }) {
+			return false
+		}
+	}
+	return mergesSiblings || size < countLabels(whole)
+}
+
+// findByScan returns the fingerprint of the best container of candidate among records, or zero.
+func findByScan(records []*record, candidate *record, rules *model.IdentityRules) model.Fingerprint {
+	containers := slices.DeleteFunc(slices.Clone(records), func(other *record) bool {
+		return other.Fingerprint == candidate.Fingerprint || other.start > candidate.start ||
+			!mayHaveRoot(candidate.stored, other.stored) || !hasLabels(candidate.stored, other.stored, rules.MaxSiblingCount > 0)
+	})
+	if len(containers) == 0 {
+		return model.Fingerprint{}
+	}
+	return slices.MinFunc(containers, func(a, b *record) int {
+		return cmp.Or(countLabels(a.stored)-countLabels(b.stored), a.Fingerprint.Compare(b.Fingerprint))
+	}).Fingerprint
+}
+
+// generateRecords returns whole and torn traces with distinct fingerprints. Some open at the same time.
+func generateRecords(t *testing.T, random *rand.Rand, rules *model.IdentityRules) (records []*record) {
+	isStored := map[model.Fingerprint]bool{}
+	for range 30 {
+		whole := generateSpans(random)
+		for _, spans := range [][]span{whole, tearSpans(random, whole), tearSpans(random, whole)} {
+			if len(spans) == 0 {
+				continue
+			}
+			added := buildRecord(t, spans, rules)
+			if !isStored[added.Fingerprint] {
+				added.start = model.Time(1 + random.IntN(40))
+				records, isStored[added.Fingerprint] = append(records, added), true
+			}
+		}
+	}
+	return records
+}
+
+func TestIndexAgreesWithAScanOfAllShapes(t *testing.T) {
+	const shortLifetimeEnd, longLifetimeEnd = 100, 200
+	foundCount, newCount := 0, 0
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		rules := generateRules(random)
+		records := generateRecords(t, random, rules)
+		var index subset.Index
+		for batch := range slices.Chunk(records, 1+random.IntN(20)) {
+			index = addRecords(index, shortLifetimeEnd, random.IntN(1000), batch...)
+		}
+		requireAgreement := func(retained []*record) {
+			for _, candidate := range records {
+				if candidate.isAnnounced() {
+					match := findMatch(index, candidate, rules)
+					require.Equal(t, findByScan(retained, candidate, rules), match.Fingerprint, "seed %d", seed)
+					if match.IsFound() {
+						foundCount++
+					} else {
+						newCount++
+					}
+				}
+			}
+		}
+		requireAgreement(records)
+
+		hasExpired := func(id model.Fingerprint) bool { return id[0]%2 == 0 }
+		index = index.ExpireContainers(shortLifetimeEnd, func(ids []model.Fingerprint) []model.TimeRange {
+			lifetimes := make([]model.TimeRange, len(ids))
+			for position, id := range ids {
+				if !hasExpired(id) {
+					lifetimes[position].To = longLifetimeEnd
+				}
+			}
+			return lifetimes
+		})
+		retained := slices.DeleteFunc(slices.Clone(records), func(r *record) bool { return hasExpired(r.Fingerprint) })
+		requireAgreement(retained)
+		index = addRecords(index, longLifetimeEnd, 1<<20, retained...)
+		requireAgreement(retained)
+	}
+	require.Greater(t, min(foundCount, newCount), 1000)
+}
+
+func TestTornTraceOfAKnownFlowIsASubset(t *testing.T) {
+	checkedCount := 0
+	for seed := range uint64(6000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		rules, spans := generateRules(random), generateSpans(random)
+		whole := buildRecord(t, spans, rules)
+		if whole.stored.GetRootKind() == shape.SeveralRoots {
+			require.False(t, whole.isAnnounced(), "seed %d", seed)
+			continue
+		}
+		index := addRecords(subset.Index{}, 1, 0, whole)
+		for range 8 {
+			kept := tearSpans(random, spans)
+			if len(kept) == 0 {
+				continue
+			}
+			torn := buildRecord(t, kept, rules)
+			if torn.isAnnounced() && torn.Fingerprint != whole.Fingerprint {
+				require.Equal(t, whole.Fingerprint, findMatch(index, torn, rules).Fingerprint, "seed %d: %v of %v", seed, kept, spans)
+				checkedCount++
+			}
+		}
+	}
+	require.Greater(t, checkedCount, 5000)
+}
+
+func TestCandidateSurvivesItsEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, source := range generateRecords(t, random, generateRules(random)) {
+		expected := subset.NewCandidate(source.Fingerprint, source.start, source.stored, false)
+		var actual subset.Candidate
+		require.NoError(t, codec.Decode(codec.Encode(expected), &actual))
+		require.Equal(t, expected, actual)
+	}
+}
