@@ -102,6 +102,15 @@ linters:
             - flowdedup/internal/cluster
             - flowdedup/internal/stream
             - flowdedup/internal/ingest
+        agent:
+          files: ["**/internal/agent/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - flowdedup/internal/platform
+            - flowdedup/internal/otlp
+            - flowdedup/internal/ingest
+            - flowdedup/internal/agent
         assembly:
           files: ["**/internal/assembly/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -162,7 +171,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(assembly|cluster|ingest|node|query|store|stream)/
+        path-except: ^internal/(agent|assembly|cluster|ingest|node|query|store|stream)/
       - linters: [forbidigo]
         path: ^internal/(ingest/send|node/localcluster)/
       - linters: [forbidigo, funlen]

@@ -15,10 +15,15 @@ import (
 	"flowdedup/test/harness"
 )
 
-// Each shard uses another protocol and compression, and all must add up to exact counts.
 func TestShardedGenVerifiesEveryEncoding(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{IsCPUIntensive: true})
+	verifyEveryEncoding(t, cluster, cluster.Nodes)
+}
+
+// verifyEveryEncoding sends to receivers. Each shard uses another protocol and compression, and all must add up to
+// exact counts.
+func verifyEveryEncoding(t *testing.T, cluster *harness.Cluster, receivers []*harness.Node) {
 	encodings := []string{"grpc none", "grpc zstd", "grpc snappy", "http snappy", "json gzip"}
 	results, ledgers := make([]harness.CommandResult, len(encodings)), make([]string, len(encodings))
 	var shards sync.WaitGroup
@@ -33,11 +38,14 @@ func TestShardedGenVerifiesEveryEncoding(t *testing.T) {
 			fmt.Sprint("--shard-index=", index), fmt.Sprint("--shard-count=", len(encodings)),
 		}
 		for _, node := range cluster.Nodes {
+			arguments = append(arguments, "--api="+node.API)
+		}
+		for _, node := range receivers {
 			endpoint := node.OTLPHTTP
 			if protocol == "grpc" {
 				endpoint = node.OTLPGRPC
 			}
-			arguments = append(arguments, "--endpoint="+endpoint, "--api="+node.API)
+			arguments = append(arguments, "--endpoint="+endpoint)
 		}
 		shards.Go(func() { results[index] = harness.TryCommand(t, arguments...) })
 	}

@@ -17,6 +17,8 @@ type commandLine struct {
 	Up    upCommand    `cmd:"" help:"Run a local cluster in the foreground."`
 	Serve serveCommand `cmd:"" help:"Run one node."`
 	Init  initCommand  `cmd:"" help:"Create a new cluster from nodes that wait for one."`
+	Agent agentCommand `cmd:"" help:"Pass the spans of an application host to the cluster."`
+	Spool spoolCommand `cmd:"" help:"Inspect an agent's spool, and drop a service's requests."`
 
 	Credentials credentialsCommand `cmd:"" help:"Create and rotate a cluster's certificates and tokens."`
 
@@ -53,7 +55,7 @@ func main() {
 		kong.Name("flowdedup"),
 		kong.Description("Stores one representative trace for each distinct flow and time bucket."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.PostBuild(addServeVariables),
+		kong.PostBuild(addServerVariables),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	parsed.FatalIfErrorf(parsed.Run())

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 	"math"
 	"reflect"
 	"strconv"
@@ -39,11 +38,10 @@ type nodeFlags struct {
 
 	ExportEndpoint string `placeholder:"URL" help:"Export stored traces over OTLP: grpc[s]:// or http[s]://HOST:PORT."`
 
-	MemoryBudget byteCount  `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
-	DiskBudget   byteCount  `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`
-	LogLevel     slog.Level `help:"Lowest level that is logged: debug, info, warn or error. Default: info."`
-	LogJSON      bool       `name:"log-json" help:"Log one JSON object per line."`
-	Pprof        bool       `help:"Serve /debug/pprof/ on the API address of a node without credentials."`
+	MemoryBudget byteCount `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
+	DiskBudget   byteCount `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`
+	logFlags
+	Pprof bool `help:"Serve /debug/pprof/ on the API address of a node without credentials."`
 }
 
 func (f *nodeFlags) getSettings() model.Settings {

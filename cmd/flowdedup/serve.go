@@ -22,7 +22,6 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
-	"flowdedup/internal/platform/logqueue"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
@@ -177,15 +176,4 @@ func (c *serveCommand) buildNodeConfig(logger *slog.Logger) (node.Config, error)
 		config.DiskBudget, err = resources.GetDiskBudget(c.DataDirectory, c.ColocatedNodes)
 	}
 	return config, err
-}
-
-func (c *serveCommand) newLogger() (logger *slog.Logger, writer *logqueue.Writer) {
-	writer = logqueue.NewWriter(os.Stderr, func(droppedCount int) {
-		logger.Warn("dropped log lines while standard error was blocked", "line_count", droppedCount)
-	})
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogJSON {
-		return slog.New(slog.NewJSONHandler(writer, options)), writer
-	}
-	return slog.New(slog.NewTextHandler(writer, options)), writer
 }

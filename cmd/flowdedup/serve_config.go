@@ -16,15 +16,16 @@ import (
 // serveVariablePrefix separates a node's variables from a client's: --api and --credentials exist on both.
 const serveVariablePrefix = "FLOWDEDUP_SERVE_"
 
-// addServeVariables gives every flag of serve an environment variable.
-func addServeVariables(parser *kong.Kong) error {
+// addServerVariables gives every flag of serve and agent an environment variable.
+func addServerVariables(parser *kong.Kong) error {
 	for _, command := range parser.Model.Children {
-		if command.Name != "serve" {
+		prefix := map[string]string{"serve": serveVariablePrefix, "agent": "FLOWDEDUP_AGENT_"}[command.Name]
+		if prefix == "" {
 			continue
 		}
 		for _, flag := range command.Flags {
 			if len(flag.Envs) == 0 {
-				flag.Envs = []string{serveVariablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+				flag.Envs = []string{prefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
 				flag.Tag.Envs = flag.Envs
 			}
 		}
@@ -102,7 +103,7 @@ func parseConfigFile(content []byte, flags map[string]*kong.Flag) (map[*kong.Fla
 		key := pair[0]
 		flag := flags[strings.ToLower(strings.ReplaceAll(key.Value, "_", "-"))]
 		if flag == nil {
-			return nil, fmt.Errorf("line %d: unknown key %q; `flowdedup serve --help` lists the keys", key.Line, key.Value)
+			return nil, fmt.Errorf("line %d: unknown key %q; the command's --help lists the keys", key.Line, key.Value)
 		}
 		if values[flag] != nil {
 			return nil, fmt.Errorf("line %d: duplicate key %q", key.Line, key.Value)

@@ -19,7 +19,7 @@ func parseServeCommand(t *testing.T, content string, flags ...string) (serveComm
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	t.Setenv("FLOWDEDUP_SERVE_CONFIG", path)
 	var commands commandLine
-	_, err := kong.Must(&commands, kong.PostBuild(addServeVariables)).Parse(append([]string{"serve"}, flags...))
+	_, err := kong.Must(&commands, kong.PostBuild(addServerVariables)).Parse(append([]string{"serve"}, flags...))
 	commands.Serve.Config = ""
 	return commands.Serve, err
 }

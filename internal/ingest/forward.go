@@ -37,6 +37,13 @@ type ForwardedRequest struct {
 // forwardingRules is constant. Only a node computes labels.
 var forwardingRules = model.EpochRules{Current: new(model.IdentityRules)}
 
+// CountInvalidSpans returns the InvalidSpanCount of a request with the Data of a ForwardedRequest, or a part of it.
+func CountInvalidSpans(request []byte) (int, error) {
+	var scanner otlp.Scanner
+	result, err := scanner.Scan(request, forwardingRules, new(summary.Batch))
+	return result.RejectedSpans, err
+}
+
 // prepareForwarding leaves a valid, uncompressed request in payload.
 func (e *export) prepareForwarding(batch *summary.Batch) (err error) {
 	e.scanResult, err = e.scanPayload(batch)

@@ -43,7 +43,7 @@ func (i directoryIdentity) computeChecksum() string {
 func openDataDirectory(
 	disk vfs.FS, directory string, node model.NodeID, logger *slog.Logger,
 ) (storeID uint64, lock io.Closer, err error) {
-	if err := createDirectory(disk, directory); err != nil {
+	if err := host.CreateDirectory(disk, directory); err != nil {
 		return 0, nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	path := getIdentityPath(disk, directory)
@@ -64,21 +64,6 @@ func openDataDirectory(
 
 func getIdentityPath(disk vfs.FS, directory string) string {
 	return disk.PathJoin(directory, "node.json")
-}
-
-// createDirectory creates path and its missing parents, and syncs their directory entries.
-func createDirectory(disk vfs.FS, path string) error {
-	parent := disk.PathDir(path)
-	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := createDirectory(disk, parent); err != nil {
-		return err
-	}
-	if err := disk.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return host.SyncDirectory(disk, parent)
 }
 
 // readIdentity returns the content of the identity file at path, unless it is damaged or of an unsupported version.

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,6 +13,7 @@ import (
 
 	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/platform/probe"
 )
 
 const (
@@ -44,9 +44,9 @@ func (n *Node) buildRoutes() http.Handler {
 	routes.Handle("GET /", n.requireRight(credential.Read, n.queries))
 	routes.Handle("GET /metrics",
 		n.requireRight(credential.Metrics, promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{})))
-	routes.Handle("GET /healthz", newProbeHandler(func(context.Context) error { return nil }))
-	routes.Handle("GET /readyz", newProbeHandler(func(context.Context) error { return n.CheckReadiness() }))
-	routes.Handle("GET /rolloutz", newProbeHandler(n.checkRollout))
+	routes.Handle("GET /healthz", probe.NewHandler(func(context.Context) error { return nil }))
+	routes.Handle("GET /readyz", probe.NewHandler(func(context.Context) error { return n.CheckReadiness() }))
+	routes.Handle("GET /rolloutz", probe.NewHandler(n.checkRollout))
 	if n.IsProfilingEnabled {
 		routes.Handle("GET /debug/pprof/", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Index)))
 		routes.Handle("GET /debug/pprof/profile", n.requireRight(credential.Admin, http.HandlerFunc(pprof.Profile)))
@@ -135,14 +135,4 @@ func (n *Node) checkRollout(ctx context.Context) error {
 		n.hasRestoredCopies.Store(true)
 	}
 	return nil
-}
-
-func newProbeHandler(check func(context.Context) error) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if err := check(request.Context()); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = io.WriteString(writer, "ok\n")
-	}
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -23,19 +24,38 @@ func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 // WriteFile atomically and durably replaces the file at path, whose directory must exist. It may
 // modify data.
 func WriteFile(disk vfs.FS, path string, data []byte) error {
-	temporaryPath := path + TemporarySuffix
-	file, err := disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err := WriteTemporaryFile(disk, path, data); err != nil {
+		return err
+	}
+	if err := disk.Rename(path+TemporarySuffix, path); err != nil {
+		return err
+	}
+	return SyncDirectory(disk, disk.PathDir(path))
+}
+
+// WriteTemporaryFile is the first step of WriteFile: it writes and syncs path with TemporarySuffix.
+func WriteTemporaryFile(disk vfs.FS, path string, data []byte) error {
+	file, err := disk.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// CreateDirectory creates path and its missing parents, and syncs their directory entries.
+func CreateDirectory(disk vfs.FS, path string) error {
+	parent := disk.PathDir(path)
+	if _, err := disk.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := disk.Rename(temporaryPath, path); err != nil {
+	if err := CreateDirectory(disk, parent); err != nil {
 		return err
 	}
-	return SyncDirectory(disk, disk.PathDir(path))
+	if err := disk.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(disk, parent)
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

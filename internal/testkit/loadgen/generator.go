@@ -213,8 +213,11 @@ func (g *Generator) sendAttempt(ctx context.Context, current *transmission, time
 	start := time.Now()
 	response := g.sender.Send(ctx, current.connection, current.body)
 	end := time.Now()
-	if response.ArrivalMs != 0 || response.Outcome == OutcomeUnknown {
-		g.history.addAttempt(current.sequence, attempt{start, end, response.ArrivalMs})
+	if response.ArrivalMs != 0 || response.IsSpooled || response.Outcome == OutcomeUnknown {
+		g.history.addAttempt(current.sequence, attempt{start, end, response.ArrivalMs, response.IsSpooled})
+	}
+	for range response.AttemptCount - 1 {
+		g.history.addAttempt(current.sequence, attempt{start: start, end: end})
 	}
 	endpoint := current.connection % len(g.config.Endpoints)
 	g.statistics.addAttempt(endpoint, response, end.Sub(start))

@@ -13,12 +13,15 @@ type Delivery struct {
 	// node had reached before the attempt started, and LatestMs one that some node reached after it failed.
 	EarliestMs, LatestMs int64
 	IsAcknowledged       bool
+	// IsSpooled is true if an agent has promised to deliver the request later.
+	IsSpooled bool
 }
 
 // attempt is an interval of local time, with the arrival time if it was acknowledged and 0 if its outcome is unknown.
 type attempt struct {
 	start, end time.Time
 	arrivalMs  int64
+	isSpooled  bool
 }
 
 const (
@@ -36,6 +39,7 @@ type History struct {
 	otherAttempts map[int][]attempt // by Request.Sequence: deliveries that are not in arrivals
 	clockSamples  []attempt         // acknowledged attempts that do not overlap, in order
 	maxArrivalMs  int64
+	hasSpool      bool
 }
 
 // addRequest extends the history by the request with the next sequence number.
@@ -48,6 +52,7 @@ func (h *History) addRequest() {
 func (h *History) addAttempt(sequence int, added attempt) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.hasSpool = h.hasSpool || added.isSpooled
 	if added.arrivalMs != 0 {
 		h.maxArrivalMs = max(h.maxArrivalMs, added.arrivalMs)
 		count := len(h.clockSamples)
@@ -64,6 +69,13 @@ func (h *History) addAttempt(sequence int, added attempt) {
 		h.otherAttempts = map[int][]attempt{}
 	}
 	h.otherAttempts[sequence] = append(h.otherAttempts[sequence], added)
+}
+
+// HasSpool reports whether an agent has acknowledged a request from its spool.
+func (h *History) HasSpool() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.hasSpool
 }
 
 // GetRequestCount returns the number of requests whose scheduled time has passed.
@@ -100,13 +112,13 @@ func (h *History) AppendDeliveries(output []Delivery, sequence int) []Delivery {
 	defer h.mutex.Unlock()
 	if offset := h.arrivals[sequence]; offset != noArrival {
 		arrivalMs := h.clockSamples[0].arrivalMs + int64(offset)
-		output = append(output, Delivery{arrivalMs, arrivalMs, true})
+		output = append(output, Delivery{arrivalMs, arrivalMs, true, false})
 	}
 	for _, other := range h.otherAttempts[sequence] {
 		if other.arrivalMs != 0 {
-			output = append(output, Delivery{other.arrivalMs, other.arrivalMs, true})
+			output = append(output, Delivery{other.arrivalMs, other.arrivalMs, true, false})
 		} else {
-			output = append(output, Delivery{h.findTimeBefore(other.start), h.findTimeAfter(other.end), false})
+			output = append(output, Delivery{h.findTimeBefore(other.start), h.findTimeAfter(other.end), false, other.isSpooled})
 		}
 	}
 	return output

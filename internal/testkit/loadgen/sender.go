@@ -3,14 +3,19 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
 )
 
-// arrivalHeader is the response header with the arrival time of an acknowledged request.
-const arrivalHeader = "flowdedup-arrival-ms"
+// The headers of an acknowledgement. Only an agent sends the last two.
+const (
+	arrivalHeader  = "flowdedup-arrival-ms"
+	attemptsHeader = "flowdedup-attempts"
+	spooledHeader  = "flowdedup-spooled"
+)
 
 // Outcome classifies the end of one attempt.
 type Outcome uint8
@@ -33,6 +38,10 @@ type Response struct {
 	Outcome Outcome
 	// ArrivalMs is the arrival time of an acknowledged request in Unix milliseconds, or 0 if the server sent none.
 	ArrivalMs int64
+	// AttemptCount is the number of an agent's attempts that may have been saved, or 0 if it sent none.
+	AttemptCount int
+	// IsSpooled is true if an agent has acknowledged the request from its spool.
+	IsSpooled bool
 	// RejectedSpans is the count in the partial_success of an acknowledgement.
 	RejectedSpans int64
 	// RetryDelay is the server's hint in a refusal.
@@ -72,13 +81,16 @@ func openSender(config *Config, connectionCount int) (Sender, func(), error) {
 	}
 }
 
-// newAcknowledgement returns the response for a successful attempt with the given values of arrivalHeader, and
-// the ExportTraceServiceResponse body in protobuf or JSON.
-func newAcknowledgement(headerValues []string, body []byte) Response {
-	response := Response{Outcome: OutcomeAcknowledged}
+// newAcknowledgement returns the response for a successful attempt with the given headers, and the
+// ExportTraceServiceResponse body in protobuf or JSON.
+func newAcknowledgement(getHeader func(name string) []string, body []byte) Response {
+	response := Response{Outcome: OutcomeAcknowledged, IsSpooled: slices.Contains(getHeader(spooledHeader), "true")}
 	var err error
-	if len(headerValues) > 0 {
-		response.ArrivalMs, err = strconv.ParseInt(headerValues[0], 10, 64)
+	if values := getHeader(arrivalHeader); len(values) > 0 {
+		response.ArrivalMs, err = strconv.ParseInt(values[0], 10, 64)
+	}
+	if values := getHeader(attemptsHeader); len(values) > 0 && err == nil {
+		response.AttemptCount, err = strconv.Atoi(values[0])
 	}
 	if err == nil && len(body) > 0 {
 		message := ptraceotlp.NewExportResponse()
@@ -90,7 +102,7 @@ func newAcknowledgement(headerValues []string, body []byte) Response {
 		response.RejectedSpans = message.PartialSuccess().RejectedSpans()
 	}
 	if err != nil {
-		return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse header %s or the body: %w", arrivalHeader, err)}
+		return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse the acknowledgement: %w", err)}
 	}
 	return response
 }

@@ -94,7 +94,7 @@ func (s *grpcSender) Send(ctx context.Context, connection int, body []byte) Resp
 	err := s.connections[connection].Invoke(ctx, exportMethod, body, &reply, grpc.Header(&header), grpc.Peer(&server))
 	switch {
 	case err == nil:
-		return newAcknowledgement(header.Get(arrivalHeader), reply)
+		return newAcknowledgement(header.Get, reply)
 	case server.Addr == nil: // gRPC sets the peer as soon as the call has a stream.
 		return Response{Outcome: OutcomeNotSent, Err: err}
 	default:

@@ -74,7 +74,7 @@ func classifyHTTPResponse(response *http.Response) Response {
 		if err != nil {
 			body = nil // The status and the arrival time prove that the request was saved.
 		}
-		return newAcknowledgement(response.Header.Values(arrivalHeader), body)
+		return newAcknowledgement(response.Header.Values, body)
 	}
 	err := readStatusError(response)
 	switch code := response.StatusCode; {

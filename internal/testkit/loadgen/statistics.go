@@ -76,7 +76,7 @@ type EndpointSummary struct {
 type Summary struct {
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	Counters
-	// MissingArrivalCount is the number of acknowledgements without an arrival time.
+	// MissingArrivalCount is the number of acknowledgements without an arrival time, other than a spool's.
 	MissingArrivalCount int64             `json:"missing_arrival_count"`
 	Endpoints           []EndpointSummary `json:"endpoints"`
 }
@@ -182,7 +182,7 @@ func (s *statistics) addAttempt(endpointIndex int, response Response, duration t
 			endpoint.LastError = response.Err.Error()
 		}
 	}
-	if response.Outcome == OutcomeAcknowledged && response.ArrivalMs == 0 {
+	if response.Outcome == OutcomeAcknowledged && response.ArrivalMs == 0 && !response.IsSpooled {
 		s.summary.MissingArrivalCount++
 	}
 }

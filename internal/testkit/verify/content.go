@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,7 +93,7 @@ func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (
 		if index < 0 {
 			return member{}, fmt.Errorf("span %s was never generated", span.SpanID())
 		}
-		if !bytes.Equal(encoder.encodeSpan(span, marshaler), encoder.encodeSpan(expected[index], marshaler)) {
+		if !equalsApartFromMasking(encoder.encodeSpan(span, marshaler), encoder.encodeSpan(expected[index], marshaler)) {
 			return member{}, fmt.Errorf("span %s is stored as %s, expected %s", span.SpanID(),
 				encoder.encodeSpan(span, &ptrace.JSONMarshaler{}), encoder.encodeSpan(expected[index], &ptrace.JSONMarshaler{}))
 		}

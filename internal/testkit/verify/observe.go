@@ -162,6 +162,7 @@ func (v *verifier) updateState(bucket *observedBucket, state string, nowMs int64
 func (v *verifier) observeFinalState(ctx context.Context) (err error) {
 	_, nowMs := v.history.ConvertInterval(v.startTime)
 	lastStartMs := v.timing.getBucketStart(nowMs + clockToleranceMs)
+	v.endMs = lastStartMs + v.timing.bucket
 	timeToClose := time.Duration(lastStartMs+v.timing.bucket-nowMs) * time.Millisecond
 	v.config.Logger.Info("waiting until the last bucket is sealed", "closes_in", timeToClose.Round(time.Second))
 	err = retryUntil(ctx, timeToClose+v.config.SealTimeout, func() error { return v.checkSealed(ctx, lastStartMs) })

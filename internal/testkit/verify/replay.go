@@ -44,7 +44,10 @@ type replay struct {
 	totals     Totals
 	periods    map[Range]Range           // the trace count, by the first and last bucket of a trace ID's windows
 	errorSpans map[int32]loadgen.SpanSet // by flow
-	outcomes   outcomeTable              // shared by all replays, each of which writes only the outcomes of its traces
+	// hasSpool is History.HasSpool, and serviceSpans has the spans of each service of a flow.
+	hasSpool     bool
+	serviceSpans map[int32][]loadgen.SpanSet
+	outcomes     outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
 }
 
 // replayWorkload writes the expected counts to v.ledger and returns the outcomes that checkRecords needs.
@@ -56,6 +59,7 @@ func (v *verifier) replayWorkload() outcomeTable {
 		replays[index] = replay{
 			verifier: v, outcomes: outcomes, errorSpans: map[int32]loadgen.SpanSet{}, periods: map[Range]Range{},
 			pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
+			hasSpool: v.history.HasSpool(), serviceSpans: map[int32][]loadgen.SpanSet{},
 		}
 		workers.Go(func() { replays[index].replayTraces(loadgen.TraceNumber(index), loadgen.TraceNumber(len(replays))) })
 	}
@@ -144,8 +148,13 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 		if !attempt.IsAcknowledged {
 			arrival = arrival.addRange(Range{-clockToleranceMs, clockToleranceMs + r.config.MaxSaveDelay.Milliseconds()})
 		}
-		pending.deliveries = append(pending.deliveries,
-			delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, fragment.GetSpans() & errorSpans})
+		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, errorSpans, attempt.IsSpooled}
+		added.errorSpans &= added.spans
+		if r.hasSpool && !attempt.IsAcknowledged {
+			pending.deliveries = r.appendSpooledDeliveries(pending.deliveries, fragment, added)
+		} else {
+			pending.deliveries = append(pending.deliveries, added)
+		}
 	}
 	if pending.remaining &^= fragment.GetSpans(); pending.remaining == 0 {
 		r.finishTrace(fragment.Trace, pending)

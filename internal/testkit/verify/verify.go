@@ -168,6 +168,8 @@ type verifier struct {
 	violations violationLog
 	ledger     *Ledger
 
+	// endMs is the end of the last bucket that is checked.
+	endMs int64
 	// retainedFromMs, unless 0, is the start of the oldest listed bucket, once one of the run has expired.
 	retainedFromMs int64
 	// otherLateCounts has, by bucket, the late spans for which isOtherService is true.

@@ -37,6 +37,8 @@ type delivery struct {
 	isAcknowledged bool
 	// errorSpans is the subset of spans whose status code is ERROR.
 	errorSpans loadgen.SpanSet
+	// isSpooled is true for a delivery without an arrival time that must be saved nevertheless.
+	isSpooled bool
 }
 
 func countSpans(spans loadgen.SpanSet) int64 { return int64(bits.OnesCount64(uint64(spans))) }
@@ -137,6 +139,8 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 		}) {
 			result.certainCount = 1
 		}
+	} else if index := slices.IndexFunc(deliveries, func(d delivery) bool { return d.isSpooled }); index >= 0 {
+		result.windowCount.Min, result.firstOpening = 1, Range{earliest, deliveries[index].arrival.Max}
 	}
 	return result
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func newAcknowledgedDelivery(spans loadgen.SpanSet, arrivalMs int64) delivery {
-	return delivery{spans, Range{arrivalMs, arrivalMs}, true, 0}
+	return delivery{spans: spans, arrival: Range{arrivalMs, arrivalMs}, isAcknowledged: true}
 }
 
 func TestExactOutcomeAtTheEdges(t *testing.T) {

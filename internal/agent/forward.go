@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/agent/spool"
+	"flowdedup/internal/agent/upstream"
+	"flowdedup/internal/ingest"
+	"flowdedup/internal/otlp"
+)
+
+const (
+	// A client gets its answer a tenth of its timeout before its deadline, but at most maxAnswerMargin.
+	maxAnswerMargin = 500 * time.Millisecond
+	// spoolDelay is the time that the cluster gets before a request is spooled. It covers a failover, and the queue of
+	// a default SDK covers it at 1,000 spans/s.
+	spoolDelay = 1500 * time.Millisecond
+
+	// The requests that wait for a retry get a half of the memory budget. The receiver charges each with a buffer of up
+	// to twice its size, a copy, and less than requestOverhead.
+	retryMemoryDivisor = 2
+	requestSizeFactor  = 3
+	requestOverhead    = 32 << 10
+)
+
+// ForwardRequest implements ingest.Forwarder.
+func (a *agent) ForwardRequest(
+	ctx context.Context, request ingest.ForwardedRequest,
+) (acknowledgement ingest.Acknowledgement, err error) {
+	if a.masker != nil {
+		request.Data, err = a.masker.MaskRequest(request.Data)
+	}
+	if err != nil {
+		return acknowledgement, err
+	}
+	if len(request.Data) > otlp.MaxRequestSize { // A masked number is longer as a string.
+		return acknowledgement, otlp.ErrTooLarge
+	}
+	result := upstream.Result{Outcome: upstream.Refused}
+	if a.spool == nil || !a.spool.IsBlocked(request.Service) {
+		result = a.deliverRequest(ctx, request)
+	}
+	if a.spool == nil || result.Outcome == upstream.Acknowledged || result.Outcome == upstream.Rejected {
+		return result.Acknowledgement, result.Err
+	}
+	return a.spoolRequest(request, result)
+}
+
+func (a *agent) deliverRequest(ctx context.Context, request ingest.ForwardedRequest) upstream.Result {
+	ctx, cancel := context.WithDeadline(ctx, a.getDeliveryDeadline(request))
+	defer cancel()
+	size, hasMemory := requestSizeFactor*int64(len(request.Data))+requestOverhead, false
+	// A request of any size can wait while no other does.
+	size = min(size, a.config.RequestMemory/retryMemoryDivisor/2)
+	result := a.pool.Deliver(ctx, upstream.Request{
+		Data: request.Data, InvalidSpanCount: request.InvalidSpanCount,
+		MayRetry: func() bool {
+			hasMemory = hasMemory || a.retryMemory.Acquire(request.Service, size)
+			return hasMemory && !request.IsAbandoned()
+		},
+	})
+	if hasMemory {
+		a.retryMemory.Add(request.Service, -size)
+	}
+	return result
+}
+
+func (a *agent) getDeliveryDeadline(request ingest.ForwardedRequest) time.Time {
+	timeout := cmp.Or(request.Timeout, a.config.ClientTimeout)
+	remaining := time.Until(request.StartedAt.Add(timeout - min(timeout/10, maxAnswerMargin)))
+	if a.spool != nil {
+		remaining = min(remaining, spoolDelay, timeout/2)
+	}
+	return time.Now().Add(remaining)
+}
+
+// spoolRequest follows a delivery that has failed with result. The Err of result is nil if there was none.
+func (a *agent) spoolRequest(request ingest.ForwardedRequest, result upstream.Result) (ingest.Acknowledgement, error) {
+	err := errors.New("the client has stopped waiting")
+	if !request.IsAbandoned() {
+		err = a.spool.AddRequest(request.Data)
+	}
+	if err == nil {
+		return ingest.Acknowledgement{IsSpooled: true, AttemptCount: result.AttemptCount + 1}, nil
+	}
+	code, message := codes.Unavailable, err.Error()
+	if result.AttemptCount > 0 || errors.Is(err, spool.ErrNotRemoved) {
+		code = codes.DeadlineExceeded
+	}
+	if result.Err != nil {
+		message = status.Convert(result.Err).Message() + "; " + message
+	}
+	return ingest.Acknowledgement{}, status.Error(code, message)
+}
+
+// replayRequest makes one round of attempts, so that a refused service keeps no replay of another waiting.
+func (a *agent) replayRequest(ctx context.Context, request []byte) spool.ReplayOutcome {
+	invalidSpanCount, err := ingest.CountInvalidSpans(request)
+	if err != nil {
+		return spool.Failed
+	}
+	switch result := a.pool.Deliver(ctx, upstream.Request{Data: request, InvalidSpanCount: invalidSpanCount}); {
+	case result.Outcome == upstream.Acknowledged && result.RejectedSpans <= invalidSpanCount:
+		return spool.Delivered
+	case result.Outcome == upstream.Rejected:
+		a.rejectionWarnings.Do(func() {
+			a.config.Logger.Error("the cluster rejects a spooled request, which stays in the spool", "error", result.Err)
+		})
+		return spool.Failed
+	}
+	return spool.Deferred
+}

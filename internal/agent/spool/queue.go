@@ -1,0 +1,122 @@
+package spool
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"flowdedup/internal/platform/notify"
+)
+
+// retryDelay is the mean pause of a service after a failed replay.
+const retryDelay = time.Second
+
+// queue has the files of one service. Its fields require Spool.mutex.
+type queue struct {
+	// entries has the files that are not being replayed, and activeCount is the number of the others.
+	entries     []entry
+	activeCount int
+	// maxActiveCount is 1 after a failed replay, and grows by 1 with each successful one.
+	maxActiveCount int
+	// isBlocked is true if the latest replay was refused or unconfirmed.
+	isBlocked bool
+	isPaused  bool
+	// isListed is true while the queue is in Spool.readyQueues.
+	isListed bool
+}
+
+func (q *queue) isReady() bool {
+	return len(q.entries) > 0 && !q.isPaused && q.activeCount < q.maxActiveCount
+}
+
+// IsBlocked reports whether the latest replay of one of service's files was refused or unconfirmed.
+func (s *Spool) IsBlocked(service string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := s.queues[hashName(service)]
+	return q != nil && q.isBlocked
+}
+
+func (s *Spool) enqueueEntry(added entry) {
+	s.entryCount.Add(1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := s.queues[added.serviceHash]
+	if q == nil {
+		q = &queue{maxActiveCount: 1}
+		s.queues[added.serviceHash] = q
+	}
+	q.entries = append(q.entries, added)
+	s.listIfReady(q)
+}
+
+// listIfReady requires mutex.
+func (s *Spool) listIfReady(q *queue) {
+	if !q.isListed && q.isReady() {
+		q.isListed, s.readyQueues = true, append(s.readyQueues, q)
+		s.hasReady.NotifyOne()
+	}
+}
+
+// takeEntry waits for the next file, taking the services in turn. finishEntry must follow.
+func (s *Spool) takeEntry(ctx context.Context) (entry, error) {
+	for ctx.Err() == nil {
+		if taken, isFound := s.tryTakeEntry(); isFound {
+			return taken, nil
+		}
+		_ = notify.Wait(ctx, s.hasReady)
+	}
+	return entry{}, ctx.Err()
+}
+
+func (s *Spool) tryTakeEntry() (taken entry, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.readyQueues) > 0 {
+		q := s.readyQueues[0]
+		s.readyQueues, q.isListed = s.readyQueues[1:], false
+		if q.isReady() {
+			taken, q.entries = q.entries[0], q.entries[1:]
+			q.activeCount++
+			s.listIfReady(q)
+			return taken, true
+		}
+	}
+	return entry{}, false
+}
+
+// finishEntry forgets a file that is Delivered. It moves any other to the end of its queue, so that a file that always
+// fails holds up no other.
+func (s *Spool) finishEntry(taken entry, outcome ReplayOutcome) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	q := s.queues[taken.serviceHash]
+	q.activeCount--
+	q.isBlocked = outcome == Deferred
+	if outcome == Delivered {
+		s.entryCount.Add(-1)
+		s.space.Add(taken.getServiceKey(), -taken.size)
+		q.maxActiveCount = min(q.maxActiveCount+1, maxServiceReplayCount)
+	} else {
+		q.entries, q.maxActiveCount = append(q.entries, taken), 1
+		s.pauseQueue(q)
+	}
+	if len(q.entries) == 0 && q.activeCount == 0 {
+		delete(s.queues, taken.serviceHash)
+	}
+	s.listIfReady(q)
+}
+
+// pauseQueue requires mutex.
+func (s *Spool) pauseQueue(q *queue) {
+	if q.isPaused {
+		return
+	}
+	q.isPaused = true
+	time.AfterFunc(retryDelay/2+rand.N(retryDelay), func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		q.isPaused = false
+		s.listIfReady(q)
+	})
+}

@@ -1,0 +1,221 @@
+// Package spool keeps an agent's requests on disk until the cluster acknowledges them.
+//
+// Each file has one service's part of one request, so that a limit refuses it whole and delays no other service. A
+// file appears by a rename after its sync, and disappears only after its acknowledgement or by DropService. So the
+// directory is the whole state, and a restart needs no recovery.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/agent/fairshare"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/notify"
+)
+
+const (
+	lockFileName = "LOCK"
+	// serviceShareFactor lets a single service fill eight ninths of the spool.
+	serviceShareFactor = 8
+)
+
+// ErrNotRemoved is in an error of AddRequest after which a part of the request may still be delivered.
+var ErrNotRemoved = errors.New("its files could not be removed")
+
+// Config configures a Spool.
+type Config struct {
+	Host      host.Host
+	Directory string
+	// MaxSize bounds the bytes of all files.
+	MaxSize int64
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Spool is an open spool directory. It is safe for concurrent use.
+type Spool struct {
+	config       Config
+	lock         io.Closer
+	space        *fairshare.Budget
+	lastSequence atomic.Uint64
+	entryCount   atomic.Int64
+
+	added, replayed, refused, unreadable prometheus.Counter
+
+	mutex sync.Mutex
+	// queues has an element for each service with a file, by the hash of its name.
+	queues map[uint64]*queue
+	// readyQueues has the queues from which a file may be replayed now, in their order of service.
+	readyQueues []*queue
+	hasReady    notify.Signal
+}
+
+// part is one file of a request that is being added.
+type part struct {
+	entry
+	service string
+	data    []byte
+}
+
+// Open locks config.Directory, which it creates if necessary. The caller must call Close.
+func Open(config Config) (*Spool, error) {
+	disk := config.Host.Disk
+	if err := host.CreateDirectory(disk, config.Directory); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(disk.PathJoin(config.Directory, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s, which another agent may be using: %w", config.Directory, err)
+	}
+	s := &Spool{
+		config: config, lock: lock, space: fairshare.New(config.MaxSize, serviceShareFactor),
+		queues: map[uint64]*queue{}, hasReady: notify.NewSignal(),
+	}
+	if err := s.loadEntries(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	s.registerMetrics()
+	return s, nil
+}
+
+// Close releases the directory. No other method may be running.
+func (s *Spool) Close() error { return s.lock.Close() }
+
+func (s *Spool) loadEntries() error {
+	disk, directory := s.config.Host.Disk, s.config.Directory
+	names, err := disk.List(directory)
+	for _, name := range names {
+		finalName, isTemporary := strings.CutSuffix(name, host.TemporarySuffix)
+		if _, isValid := parseFileName(finalName); isValid && isTemporary {
+			err = errors.Join(err, disk.Remove(disk.PathJoin(directory, name)))
+		}
+	}
+	entries, listError := listEntries(disk, directory)
+	for _, listed := range entries {
+		s.space.Add(listed.getServiceKey(), listed.size)
+		s.lastSequence.Store(listed.sequence)
+		s.enqueueEntry(listed)
+	}
+	return errors.Join(err, listError)
+}
+
+func (s *Spool) registerMetrics() {
+	factory := metric.NewFactory(s.config.Metrics, "flowdedup_agent_spool_")
+	s.added = factory.NewCounter("added_total", "Files that were added.")
+	s.replayed = factory.NewCounter("replayed_total", "Files that the cluster has acknowledged.")
+	s.refused = factory.NewCounter("refused_total", "Requests that found the spool full or its disk failing.")
+	s.unreadable = factory.NewCounter("read_errors_total", "Replays that found a file damaged or unreadable.")
+	factory.AddGauge("files", "Files that wait for the cluster.", metric.AdaptInteger(s.entryCount.Load))
+	factory.AddGauge("bytes", "Size of those files.", metric.AdaptInteger(s.space.GetUsedBytes))
+	factory.NewGauge("limit_bytes", "Limit on that size.").Set(float64(s.config.MaxSize))
+}
+
+// AddRequest syncs request, an uncompressed one that has passed a scan. After an error other than ErrNotRemoved, no
+// part of it is ever delivered.
+func (s *Spool) AddRequest(request []byte) error {
+	parts := s.divideRequest(request)
+	err := s.acquireSpace(parts)
+	if err == nil {
+		err = s.writeParts(parts)
+	}
+	if err != nil {
+		s.refused.Inc()
+		return err
+	}
+	for _, written := range parts {
+		s.enqueueEntry(written.entry)
+		s.added.Inc()
+	}
+	return nil
+}
+
+// divideRequest returns an encoded file for each service of request.
+func (s *Spool) divideRequest(request []byte) (parts []part) {
+	indexes := map[string]int{}
+	otlp.VisitResources(request, func(serviceName, field []byte) {
+		index, isKnown := indexes[string(serviceName)]
+		if !isKnown {
+			index, parts = len(parts), append(parts, part{service: string(serviceName)})
+			indexes[parts[index].service] = index
+		}
+		parts[index].data = append(parts[index].data, field...)
+	})
+	receivedAt := s.config.Host.Clock.GetWallTime()
+	for index := range parts {
+		p := &parts[index]
+		p.data = encodeFile(p.service, receivedAt, p.data)
+		p.entry = entry{s.lastSequence.Add(1), hashName(p.service), roundToBlocks(int64(len(p.data)))}
+	}
+	return parts
+}
+
+func (s *Spool) acquireSpace(parts []part) error {
+	for index, p := range parts {
+		if !s.space.Acquire(p.getServiceKey(), p.size) {
+			s.releaseSpace(parts[:index])
+			return fmt.Errorf("the agent's spool of %d bytes is full for service %q", s.config.MaxSize, truncateName(p.service))
+		}
+	}
+	return nil
+}
+
+func (s *Spool) releaseSpace(parts []part) {
+	for _, p := range parts {
+		s.space.Add(p.getServiceKey(), -p.size)
+	}
+}
+
+// writeParts writes all of parts, or removes them and releases their space.
+func (s *Spool) writeParts(parts []part) error {
+	disk := s.config.Host.Disk
+	var err error
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = host.WriteTemporaryFile(disk, s.getPath(parts[index].entry), parts[index].data)
+	}
+	// The renames follow all writes, so that a full disk or a crash rarely finds a part of the request in place.
+	renameCount := 0
+	for ; renameCount < len(parts) && err == nil; renameCount++ {
+		path := s.getPath(parts[renameCount].entry)
+		err = disk.Rename(path+host.TemporarySuffix, path)
+	}
+	if err == nil {
+		err = host.SyncDirectory(disk, s.config.Directory)
+	}
+	if err == nil {
+		return nil
+	}
+	s.releaseSpace(parts)
+	if s.removeParts(parts, renameCount) != nil {
+		return fmt.Errorf("the agent cannot write to its spool: %w, and %w", err, ErrNotRemoved)
+	}
+	return fmt.Errorf("the agent cannot write to its spool: %w", err)
+}
+
+// removeParts fails only if one of the first renameCount parts may remain under its final name.
+func (s *Spool) removeParts(parts []part, renameCount int) (err error) {
+	disk := s.config.Host.Disk
+	for index, p := range parts {
+		_ = disk.Remove(s.getPath(p.entry) + host.TemporarySuffix) // Open removes one that remains.
+		if index < renameCount {
+			err = errors.Join(err, removeIfPresent(disk, s.getPath(p.entry)))
+		}
+	}
+	if renameCount > 0 {
+		err = errors.Join(err, host.SyncDirectory(disk, s.config.Directory))
+	}
+	return err
+}
+
+func (s *Spool) getPath(e entry) string {
+	return s.config.Host.Disk.PathJoin(s.config.Directory, e.getFileName())
+}

@@ -1,0 +1,180 @@
+package upstream
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/notify"
+)
+
+const (
+	// An attempt is slow after minSlowDuration, two round trips, and slowDurationPerByte for each byte.
+	minSlowDuration     = 300 * time.Millisecond
+	slowDurationPerByte = 20 * time.Nanosecond
+
+	// The delay between two rounds doubles from firstRetryDelay to maxRetryDelay, unless a limit or an overload sets it.
+	firstRetryDelay = 50 * time.Millisecond
+	maxRetryDelay   = time.Second
+	// minAttemptDuration is the least remaining time for a retry. A later one would turn a refusal into an unknown
+	// outcome.
+	minAttemptDuration = 250 * time.Millisecond
+)
+
+// Request is a request to deliver.
+type Request struct {
+	// Data is an uncompressed ExportTraceServiceRequest.
+	Data []byte
+	// InvalidSpanCount is the number of spans in Data that every node rejects.
+	InvalidSpanCount int
+	// MayRetry, unless nil, is called before and after each wait, and ends the delivery with false. Without it there is
+	// only one round.
+	MayRetry func() bool
+}
+
+// delivery is the state of one call of Deliver. It consists of rounds, each of which has an attempt on the best
+// connection and at most one on the alternative.
+type delivery struct {
+	Request
+	pool *Pool
+	// savedCount counts the finished attempts that were or may have been saved.
+	savedCount int
+	// result is the most decisive result of the current round.
+	result Result
+	// isBackoffRequired is true if the node of result has no spare capacity or limits the service.
+	isBackoffRequired bool
+}
+
+// attempt is a finished attempt.
+type attempt struct {
+	connection *connection
+	result     Result
+}
+
+// Deliver sends request until it is acknowledged or rejected, or until shortly before ctx ends. The result's
+// AttemptCount is the number of attempts that were or may have been saved. If there is one, a failure is Unconfirmed.
+// Err has the status that a node sends for the result's Outcome.
+func (p *Pool) Deliver(ctx context.Context, request Request) Result {
+	p.addRepeatShare()
+	d := &delivery{Request: request, pool: p}
+	for roundCount := 0; ; {
+		first, changed, err := p.acquireConnection()
+		if err != nil {
+			if roundCount == 0 || d.result.Outcome != Unconfirmed {
+				d.result = Result{Outcome: Refused, Err: err}
+			}
+			if !d.mayRetry() || notify.Wait(ctx, changed) != nil || !d.mayRetry() {
+				return d.getFinalResult()
+			}
+			continue
+		}
+		d.runRound(ctx, first)
+		if d.result.Outcome == Acknowledged || d.result.Outcome == Rejected || !d.waitForRetry(ctx, roundCount) {
+			return d.getFinalResult()
+		}
+		roundCount++
+	}
+}
+
+func (d *delivery) mayRetry() bool { return d.MayRetry != nil && d.MayRetry() }
+
+// waitForRetry reports whether another round follows. It shortens the last delay to fit the deadline.
+func (d *delivery) waitForRetry(ctx context.Context, roundCount int) bool {
+	delay := getBackoff(firstRetryDelay, roundCount, maxRetryDelay)
+	if d.isBackoffRequired {
+		delay = max(delay, d.result.RetryDelay*4/3)
+	}
+	delay = addJitter(delay)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := time.Until(deadline) - minAttemptDuration
+		if remaining < firstRetryDelay {
+			return false
+		}
+		delay = min(delay, remaining)
+	}
+	return d.mayRetry() && host.Sleep(ctx, delay) == nil && d.mayRetry()
+}
+
+// runRound returns when all of its attempts have ended.
+func (d *delivery) runRound(ctx context.Context, first *connection) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finished, startedCount := make(chan attempt, slotCount), 0
+	startAttempt := func(c *connection) {
+		if c != nil {
+			startedCount++
+			go func() { finished <- attempt{c, c.export(ctx, d.Data)} }()
+		}
+	}
+	startAttempt(first)
+	minRoundTrip, _ := first.getState()
+	slowTicker := time.NewTicker(minSlowDuration + 2*minRoundTrip + time.Duration(len(d.Data))*slowDurationPerByte)
+	defer slowTicker.Stop()
+	for finishedCount := 0; finishedCount < startedCount; {
+		isRepeat := false
+		select {
+		case <-slowTicker.C:
+			isRepeat = true
+		case last := <-finished:
+			d.addResult(last, finishedCount == 0)
+			finishedCount++
+			if d.isComplete(last.result) {
+				cancel()
+			}
+			if last.result.Outcome == Acknowledged && last.connection != first {
+				first.avoid()
+			}
+			if last.result.Outcome != Refused && last.result.Outcome != Unconfirmed {
+				continue
+			}
+		}
+		if ctx.Err() == nil {
+			d.pool.requestProbes(first)
+		}
+		if ctx.Err() == nil && startedCount == 1 {
+			startAttempt(d.pool.acquireAlternative(first, isRepeat))
+		}
+	}
+}
+
+// isComplete reports whether result has saved every valid span.
+func (d *delivery) isComplete(result Result) bool {
+	return result.Outcome == Acknowledged && result.RejectedSpans <= d.InvalidSpanCount
+}
+
+func (d *delivery) addResult(last attempt, isFirstOfRound bool) {
+	if last.result.Outcome == Acknowledged || last.result.Outcome == Unconfirmed {
+		d.savedCount += max(last.result.AttemptCount, 1)
+	}
+	isFinal := d.result.Outcome == Acknowledged || d.result.Outcome == Rejected
+	if isFirstOfRound || !isFinal || d.isComplete(last.result) && !d.isComplete(d.result) {
+		_, hasSpareCapacity := last.connection.getState()
+		d.result, d.isBackoffRequired = last.result, last.result.Outcome == Limited || !hasSpareCapacity
+	}
+}
+
+func (d *delivery) getFinalResult() Result {
+	result := d.result
+	ownCount := max(result.AttemptCount, 1)
+	result.AttemptCount = d.savedCount
+	cause := status.Convert(result.Err).Message()
+	switch {
+	case d.isComplete(result), result.Outcome == Acknowledged && d.savedCount == ownCount:
+		return result
+	case result.Outcome == Acknowledged:
+		// The spans that this attempt rejected may be saved by another one.
+		cause = "one of several attempts was rejected in part: " + result.RejectionReason
+	case d.savedCount == 0 && result.Outcome == Rejected:
+		return result
+	case d.savedCount == 0:
+		result.Err = status.Error(codes.Unavailable, cause)
+		return result
+	}
+	result = Result{Outcome: Unconfirmed}
+	result.AttemptCount = d.savedCount
+	result.Err = status.Error(codes.DeadlineExceeded, "the request may or may not be saved: "+cause)
+	return result
+}

@@ -1,0 +1,191 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/notify"
+)
+
+// Each request adds repeatShare to the repeat budget, and each repeat of a slow request takes 1. The requests that
+// are pending on a node when the agent leaves it may overdraw the budget by maxRepeatDebt.
+const (
+	repeatShare         = 0.03
+	initialRepeatBudget = 3
+	maxRepeatBudget     = 16
+	maxRepeatDebt       = 64
+)
+
+// The indexes of Pool.connections.
+const (
+	primarySlot = iota
+	standbySlot
+	slotCount
+)
+
+var slotNames = [slotCount]string{"primary", "standby"}
+
+var outcomeNames = [...]string{
+	Acknowledged: "acknowledged", Refused: "refused", Limited: "limited", Rejected: "rejected", Unconfirmed: "unconfirmed",
+}
+
+// Config configures a Pool.
+type Config struct {
+	// Endpoints has the "host:port" addresses from which the Pool learns the others.
+	Endpoints []string
+	Zone      string
+	Dial      Dialer
+	// Resolver, unless nil, expands the name of an endpoint to its addresses.
+	Resolver host.Resolver
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// Pool keeps an agent's connections and sends requests over them. It is safe for concurrent use.
+type Pool struct {
+	config   Config
+	tasks    sync.WaitGroup
+	attempts *prometheus.CounterVec
+	repeats  prometheus.Counter
+
+	// mutex also guards the mutable fields of every connection.
+	mutex sync.Mutex
+	// An element of connections is nil while its slot is empty.
+	connections [slotCount]*connection
+	// learned has the nodes of the latest topology.
+	learned []target
+	// changed follows each change of a slot or of a connection's state.
+	changed      notify.Broadcast
+	lastError    error
+	repeatBudget float64
+}
+
+// NewPool returns a Pool. It connects once Run is called.
+func NewPool(config Config) *Pool {
+	factory := metric.NewFactory(config.Metrics, "flowdedup_agent_")
+	p := &Pool{
+		config: config, repeatBudget: initialRepeatBudget, lastError: errors.New("the first connection is being made"),
+		attempts: factory.NewCounterVector("attempts_total", "Requests sent to nodes, by outcome.", "outcome"),
+		repeats:  factory.NewCounter("repeats_total", "Slow requests that were also sent to a second node."),
+	}
+	factory.AddGaugeVector("connection", "1 for each connection to a node.",
+		[]string{"role", "address", "node", "zone"}, p.visitConnections)
+	return p
+}
+
+func (p *Pool) visitConnections(emit func(value float64, labelValues ...string)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, c := range p.connections {
+		if c != nil {
+			emit(1, slotNames[index], c.target.Address, string(c.topology.Self.ID), c.topology.Self.Zone)
+		}
+	}
+}
+
+// Run keeps the slots filled until ctx ends, and then closes every connection.
+func (p *Pool) Run(ctx context.Context) {
+	for index := range slotCount {
+		s := &slot{pool: p, index: index, failures: map[targetKey]failure{}}
+		s.warnings.Interval = warningInterval
+		p.tasks.Go(func() { s.run(ctx) })
+	}
+	p.tasks.Wait()
+}
+
+// CheckReadiness returns nil while a connected node accepts spans.
+func (p *Pool) CheckReadiness() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, c := range p.connections {
+		if c != nil && c.topology.IsAvailable {
+			return nil
+		}
+	}
+	if p.findConnection(nil) != nil {
+		return errors.New("the connected nodes refuse spans or drain")
+	}
+	return p.describeDisconnection()
+}
+
+// describeDisconnection requires mutex.
+func (p *Pool) describeDisconnection() error {
+	return fmt.Errorf("the agent has no connection to a node: %w", p.lastError)
+}
+
+// findConnection returns the best connection other than excluded, or nil. It requires mutex.
+func (p *Pool) findConnection(excluded *connection) (best *connection) {
+	for _, c := range p.connections {
+		if c != nil && c != excluded && (best == nil || !best.isUsable() && c.isUsable()) {
+			best = c
+		}
+	}
+	return best
+}
+
+// acquireConnection returns the connection for a request's next attempt. Without one it returns an error, and a
+// channel that is closed when there may be one.
+func (p *Pool) acquireConnection() (*connection, <-chan struct{}, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c := p.findConnection(nil)
+	if c == nil {
+		return nil, p.changed.WatchNext(), p.describeDisconnection()
+	}
+	c.attemptCount++
+	return c, nil, nil
+}
+
+// acquireAlternative returns a connection other than first whose node has spare capacity, or nil. With isRepeat, the
+// attempt on first is still pending, and the result is charged to the repeat budget.
+func (p *Pool) acquireAlternative(first *connection, isRepeat bool) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c := p.findConnection(first)
+	if c == nil || !c.hasSpareCapacity() {
+		return nil
+	}
+	if isRepeat {
+		isLeaving := first.isAvoided() && !c.isAvoided()
+		if p.repeatBudget < 1 && (!isLeaving || p.repeatBudget < -maxRepeatDebt) {
+			return nil
+		}
+		p.repeatBudget--
+		p.repeats.Inc()
+	}
+	c.attemptCount++
+	return c
+}
+
+func (p *Pool) addRepeatShare() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.repeatBudget = min(p.repeatBudget+repeatShare, maxRepeatBudget)
+}
+
+// requestProbes follows a sign that the known state of suspect, or of its alternative, is out of date.
+func (p *Pool) requestProbes(suspect *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	suspect.needsProbe.NotifyOne()
+	if other := p.findConnection(suspect); other != nil {
+		other.needsProbe.NotifyOne()
+	}
+}
+
+// addJitter returns a random duration from half of a positive duration to all of it.
+func addJitter(duration time.Duration) time.Duration { return duration - rand.N(duration)/2 }
+
+// getBackoff doubles first failureCount times, up to limit.
+func getBackoff(first time.Duration, failureCount int, limit time.Duration) time.Duration {
+	return min(first<<min(failureCount, 16), limit)
+}

@@ -1,0 +1,173 @@
+package upstream
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// runWithPool runs test in virtual time, with two nodes in each of three zones.
+func runWithPool(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t, newFakeCluster(t, "a1", "a2", "b1", "b2", "c1", "c2").startPool("c2:4317"))
+	})
+}
+
+func TestAgentsSpreadOverTheirZoneAndKeepAStandbyInAnother(t *testing.T) {
+	primaryCounts := map[string]int{}
+	for range 40 {
+		runWithPool(t, func(t *testing.T, c *fakeCluster) {
+			require.Equal(t, "a", c.getNode(primarySlot).Zone)
+			require.NotEqual(t, "a", c.getNode(standbySlot).Zone)
+			result, _ := c.deliver()
+			require.Equal(t, []int{1, 1}, []int{result.AttemptCount, c.countExports(c.getNode(primarySlot))})
+			primaryCounts[c.getNode(primarySlot).Address]++
+		})
+	}
+	require.Len(t, primaryCounts, 2)
+}
+
+func TestDeadlineIsInClusterTimeAndNeverLate(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		for range 20 {
+			sentAt := getClusterTime()
+			c.deliver()
+			c.withNodes(func(node *fakeNode) {
+				require.InDelta(t, 3.75, node.lastDeadline.Sub(sentAt).Seconds(), 0.25)
+			}, c.getNode(primarySlot))
+			time.Sleep(3 * time.Second)
+		}
+	})
+}
+
+func TestNoRequestFailsOrTakesASecondWhenThePrimaryFails(t *testing.T) {
+	for name, fault := range map[string]func(*fakeNode){
+		"killed":   func(node *fakeNode) { node.isDown = true },
+		"silent":   func(node *fakeNode) { node.isSilent = true },
+		"refusing": func(node *fakeNode) { node.results = []Result{refusal} },
+		"draining": func(node *fakeNode) { node.isDraining = true },
+		"slow":     func(node *fakeNode) { node.latency = 5 * time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPool(t, func(t *testing.T, c *fakeCluster) {
+				checkRequest := func(result Result, latency time.Duration) {
+					assert.Equal(t, Acknowledged, result.Outcome)
+					assert.Less(t, latency, time.Second)
+				}
+				failed := c.getNode(primarySlot)
+				c.withNodes(fault, failed)
+				// Far more requests than the repeat budget are pending when the fault is noticed.
+				c.deliverConcurrently(1500, 10*time.Millisecond, checkRequest)
+				require.NotSame(t, failed, c.getNode(primarySlot))
+				require.Equal(t, "a", c.getNode(primarySlot).Zone)
+			})
+		})
+	}
+}
+
+func TestAgentReturnsToItsZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t, "a1", "b1", "c1").startPool("a1:4317")
+		c.withNodes(func(node *fakeNode) { node.isDown = true }, c.nodes[0])
+		time.Sleep(time.Hour)
+		require.NotEqual(t, "a", c.getNode(primarySlot).Zone)
+		c.withNodes(func(node *fakeNode) { node.isDown = false })
+		time.Sleep(maxConnectedBackoff)
+		require.Equal(t, "a", c.getNode(primarySlot).Zone)
+	})
+}
+
+func TestAgentKeepsChoosingAmongTheNodesOfItsZone(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		c.deliverConcurrently(3600, 2*time.Second, func(result Result, _ time.Duration) {
+			assert.Equal(t, []any{Acknowledged, 1}, []any{result.Outcome, result.AttemptCount})
+		})
+		require.Equal(t, 3600, c.countExports(c.nodes[:2]...))
+		require.InDelta(t, 1800, c.countExports(c.nodes[0]), 1500)
+	})
+}
+
+func TestRepeatsAddLittleToASlowCluster(t *testing.T) {
+	const requestCount = 3000
+	for isReported, maxRepeatCount := range map[bool]int{true: initialRepeatBudget, false: requestCount / 25} {
+		runWithPool(t, func(t *testing.T, c *fakeCluster) {
+			c.withNodes(func(node *fakeNode) { node.latency, node.isOverloaded = 2*time.Second, isReported })
+			c.deliverConcurrently(requestCount, 20*time.Millisecond, func(result Result, _ time.Duration) {
+				assert.Equal(t, Acknowledged, result.Outcome)
+			})
+			require.LessOrEqual(t, c.countExports()-requestCount, maxRepeatCount)
+		})
+	}
+}
+
+func TestResultAccountsForEveryAttempt(t *testing.T) {
+	var partial Result
+	partial.RejectedSpans, partial.RejectionReason = 2, "a service is limited"
+	malformed := Result{Outcome: Rejected, Err: status.Error(codes.InvalidArgument, "malformed")}
+	for name, test := range map[string]struct {
+		primary, standby            []Result
+		code                        codes.Code
+		attemptCount, rejectedSpans int
+	}{
+		"refused, then saved":          {[]Result{refusal, refusal, {}}, []Result{refusal}, codes.OK, 1, 0},
+		"always refused":               {[]Result{refusal}, []Result{refusal}, codes.Unavailable, 0, 0},
+		"always limited":               {[]Result{limit}, []Result{{}}, codes.Unavailable, 0, 0},
+		"unconfirmed, then saved":      {[]Result{broken}, []Result{{}}, codes.OK, 2, 0},
+		"unconfirmed, then refused":    {[]Result{broken, refusal}, []Result{refusal}, codes.DeadlineExceeded, 1, 0},
+		"malformed":                    {[]Result{malformed}, []Result{{}}, codes.InvalidArgument, 0, 0},
+		"unconfirmed, then malformed":  {[]Result{broken}, []Result{malformed}, codes.DeadlineExceeded, 1, 0},
+		"limited in part":              {[]Result{partial}, []Result{{}}, codes.OK, 1, 2},
+		"refused, then limited partly": {[]Result{refusal}, []Result{partial}, codes.OK, 1, 2},
+		"unconfirmed, limited partly":  {[]Result{broken}, []Result{partial}, codes.DeadlineExceeded, 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPool(t, func(t *testing.T, c *fakeCluster) {
+				c.withNodes(func(node *fakeNode) { node.results = test.standby })
+				c.withNodes(func(node *fakeNode) { node.results = test.primary }, c.getNode(primarySlot))
+				result, latency := c.deliver()
+				require.Equal(t, []any{test.code, test.attemptCount, test.rejectedSpans},
+					[]any{status.Code(result.Err), result.AttemptCount, result.RejectedSpans})
+				if test.code == codes.Unavailable {
+					require.InDelta(t, 9.7, latency.Seconds(), 0.29)
+				}
+			})
+		})
+	}
+}
+
+func TestEndpointServesWhileLearnedAddressesAreUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t, "a1", "a2", "a3", "b1", "b2", "b3")
+		// One learned address leads to another cluster, and each address of the name to one node.
+		c.routes = map[string]*fakeNode{"a1:4317": {clusterID: 1}, "192.0.2.1:4317": c.nodes[1], "192.0.2.2:4317": c.nodes[3]}
+		c.startPool("cluster:4317")
+		require.ElementsMatch(t, []*fakeNode{c.nodes[1], c.nodes[3]}, []*fakeNode{c.getNode(0), c.getNode(1)})
+		c.withNodes(func(node *fakeNode) { node.isDown = true }, c.getNode(primarySlot))
+		result, latency := c.deliver()
+		require.Equal(t, Acknowledged, result.Outcome)
+		require.Less(t, latency, time.Second)
+	})
+}
+
+func TestDialsBackOffAndResumeAfterAnOutage(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		c.withNodes(func(node *fakeNode) { node.isDown, c.dialCount = true, 0 })
+		time.Sleep(10 * time.Minute)
+		result, _ := c.deliver()
+		require.Equal(t, codes.Unavailable, status.Code(result.Err))
+		require.ErrorContains(t, c.pool.CheckReadiness(), "no connection to a node")
+		c.withNodes(func(node *fakeNode) {
+			node.isDown = false
+			require.Less(t, c.dialCount, 3*600)
+		})
+		result, latency := c.deliver()
+		require.Equal(t, Acknowledged, result.Outcome)
+		require.Less(t, latency, 2*time.Second)
+		require.NoError(t, c.pool.CheckReadiness())
+	})
+}

@@ -1,0 +1,116 @@
+package upstream
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"flowdedup/internal/ingest/agentapi"
+)
+
+const lookupTimeout = 2 * time.Second
+
+// A rank orders the targets of a slot, best first.
+const (
+	// preferredZoneRank is for a learned node in the agent's zone or, for the standby, in another.
+	preferredZoneRank = iota
+	otherZoneRank
+	// endpointRank is worse than both, since all agents start at the same endpoints.
+	endpointRank
+	// sharedAddressRank is for the endpoint that the other slot has. It may be a load balancer.
+	sharedAddressRank
+	// expiredRank is for a connection that has passed its maxAge.
+	expiredRank
+	// unusableRank is for a connection to a node that is avoided, drains or refuses everything.
+	unusableRank
+	// noRank is for an empty slot, and for the node that the other slot has.
+	noRank
+)
+
+// target is an address that a slot can connect to. Only a learned one has an ID, a zone and a cluster ID.
+type target struct {
+	agentapi.Node
+	isLearned bool
+	clusterID uint64
+	// serverName is the host of the endpoint that has led to the node, since all nodes share a certificate.
+	serverName string
+}
+
+// targetKey identifies a target across topologies.
+type targetKey struct {
+	address   string
+	isLearned bool
+}
+
+func (t target) getKey() targetKey { return targetKey{t.Address, t.isLearned} }
+
+func listLearnedTargets(topology agentapi.Topology, serverName string) (targets []target) {
+	for _, node := range topology.Nodes {
+		targets = append(targets, target{Node: node, isLearned: true, clusterID: topology.ClusterID, serverName: serverName})
+	}
+	return targets
+}
+
+// listEndpointTargets has a target for each address of each endpoint. A name that does not resolve stays a name, so
+// that its dial reports the error.
+func (p *Pool) listEndpointTargets(ctx context.Context) (targets []target) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	for _, endpoint := range p.config.Endpoints {
+		name, port, _ := net.SplitHostPort(endpoint) // The dial reports an invalid address.
+		for _, hostName := range p.resolveName(ctx, name) {
+			targets = append(targets, target{Node: agentapi.Node{Address: net.JoinHostPort(hostName, port)}, serverName: name})
+		}
+	}
+	return targets
+}
+
+func (p *Pool) resolveName(ctx context.Context, name string) (hostNames []string) {
+	if p.config.Resolver != nil {
+		addresses, _ := p.config.Resolver.LookupNetIP(ctx, "ip", name)
+		for _, address := range addresses {
+			hostNames = append(hostNames, address.Unmap().String())
+		}
+	}
+	if len(hostNames) == 0 {
+		return []string{name}
+	}
+	return hostNames
+}
+
+// rankTarget requires mutex.
+func (p *Pool) rankTarget(slotIndex int, candidate target) int {
+	other := p.connections[slotCount-1-slotIndex]
+	isInPreferredZone := candidate.Zone == p.config.Zone
+	if slotIndex == standbySlot {
+		isInPreferredZone = !isInPreferredZone && (other == nil || candidate.Zone != other.topology.Self.Zone)
+	}
+	switch {
+	case other != nil && candidate.ID != "" && candidate.ID == other.topology.Self.ID:
+		return noRank
+	case candidate.isLearned && isInPreferredZone:
+		return preferredZoneRank
+	case candidate.isLearned:
+		return otherZoneRank
+	case other != nil && candidate.Address == other.target.Address:
+		return sharedAddressRank
+	}
+	return endpointRank
+}
+
+// rankConnection accepts nil. It requires mutex.
+func (p *Pool) rankConnection(slotIndex int, c *connection) int {
+	if c == nil {
+		return noRank
+	}
+	reached := c.target
+	reached.ID, reached.Zone = c.topology.Self.ID, c.topology.Self.Zone
+	rank := p.rankTarget(slotIndex, reached)
+	if !c.isUsable() {
+		return max(rank, unusableRank)
+	}
+	if time.Since(c.createdAt) > c.maxAge {
+		return max(rank, expiredRank)
+	}
+	return rank
+}

@@ -1,0 +1,65 @@
+// Package upstream delivers an agent's requests to the nodes of a cluster.
+//
+// A Pool has two slots: a connection to a node of the agent's zone, and a standby in another zone. Each slot replaces
+// its connection when a better node is known. The Pool reaches a node only through Session, so nothing outside of
+// grpc.go depends on the protocol.
+//
+// Invariants:
+//   - A failure is a refusal only if no attempt may have been saved.
+//   - Every attempt carries a deadline for its arrival, if its node can enforce one.
+//   - While a request is pending on a node that responds, it is repeated only within the repeat budget, and never on a
+//     node that reports overload.
+package upstream
+
+import (
+	"context"
+	"time"
+
+	"flowdedup/internal/ingest"
+	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/platform/model"
+)
+
+// Dialer returns a session with the node at address, whose certificate has serverName. The first call of the session
+// may make the connection.
+type Dialer func(address, serverName string) (Session, error)
+
+// Session is a connection to one node. It is safe for concurrent use.
+type Session interface {
+	// Export makes one attempt to save an uncompressed request, which it does not refer to after it returns. Unless
+	// arrivalDeadline is zero, the node refuses the request after that time.
+	Export(ctx context.Context, request []byte, arrivalDeadline model.Time) Result
+	// Probe returns the node's state. Its Window is zero if the node does not serve agentapi.TopologyMethod.
+	Probe(ctx context.Context) (agentapi.Topology, error)
+	// WaitForEnd follows a successful Probe. It returns when the connection breaks, when the node asks for a
+	// reconnection, or when ctx ends.
+	WaitForEnd(ctx context.Context)
+	// Close fails the calls in progress.
+	Close()
+}
+
+// Outcome says whether an attempt was saved, and whether another can be.
+type Outcome uint8
+
+const (
+	// Acknowledged means saved, except for the rejected spans.
+	Acknowledged Outcome = iota
+	// Refused means not saved, because of the node or the connection.
+	Refused
+	// Limited means not saved, because of the limit of the request's service.
+	Limited
+	// Rejected means that no node saves the request.
+	Rejected
+	// Unconfirmed means possibly saved.
+	Unconfirmed
+)
+
+// Result is the result of an attempt, or of all attempts of a request.
+type Result struct {
+	ingest.Acknowledgement
+	Outcome Outcome
+	// Err has a gRPC status. It is nil only if the Outcome is Acknowledged.
+	Err error
+	// RetryDelay is the node's hint, or zero.
+	RetryDelay time.Duration
+}

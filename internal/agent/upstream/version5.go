@@ -1,0 +1,26 @@
+package upstream
+
+import (
+	"context"
+
+	"google.golang.org/grpc/status"
+
+	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/otlp"
+)
+
+// version5AttemptTimeout replaces the arrival deadline on a node of format version 5. Such a node saves a request
+// within its timeout after reading it, and reads it within that timeout after a round trip that followed its sending.
+const version5AttemptTimeout = maxArrivalDelay / 2
+
+// probeWithExport probes a node of format version 5 with an empty request, which passes its admission.
+func (s *grpcSession) probeWithExport(ctx context.Context) (agentapi.Topology, error) {
+	switch result := s.Export(ctx, nil, 0); {
+	case result.Outcome == Acknowledged:
+		return agentapi.Topology{IsAvailable: true}, nil
+	case result.RetryDelay > 0 && !otlp.IsDenial(status.Convert(result.Err)):
+		return agentapi.Topology{IsOverloaded: true}, nil
+	default:
+		return agentapi.Topology{}, result.Err
+	}
+}
