@@ -14,6 +14,11 @@ import (
 )
 
 func TestLaterMetadataReplicaThatStartsWithTheRestoredNodesLosesNoRecord(t *testing.T) {
+	t.Run("restored", func(t *testing.T) { runLaterReplicaTest(t, true) })
+	t.Run("old disks", func(t *testing.T) { runLaterReplicaTest(t, false) })
+}
+
+func runLaterReplicaTest(t *testing.T, isRestored bool) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
 		var arrival time.Time
 		for number := range 16 {
@@ -33,6 +38,9 @@ func TestLaterMetadataReplicaThatStartsWithTheRestoredNodesLosesNoRecord(t *test
 			c.Machines[index].Crash()
 			c.Machines[index].RestoreSnapshot(backup)
 			c.Hosts[index] = c.Machines[index].Start()
+			if isRestored {
+				c.RestoreDirectory(index, "restored")
+			}
 		}
 		c.StartNodes()
 		time.Sleep(time.Minute)

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -70,6 +70,40 @@ func requireSurvivingHistory(t *testing.T, c *simcluster.Cluster, arrival time.T
 	return nil
 }
 
+// requireKeptRecords restores the stopped nodes at the first count indexes as a separate cluster, and checks that it
+// has the traces of sendOrphanedSpans.
+func requireKeptRecords(t *testing.T, c *simcluster.Cluster, count int) {
+	for index := range count {
+		c.StopNode(index)
+		c.RestoreDirectory(index, "inspection")
+	}
+	for index := range count {
+		c.RestartNode(index)
+	}
+	c.Client = c.NewClient(0)
+	time.Sleep(10 * time.Second)
+	if count == 2 {
+		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DeclareNodesLost, "c"))
+	}
+	time.Sleep(time.Minute)
+	traceCount := 0
+	for _, bucket := range c.WaitUntilSealed(time.Now()) {
+		if record := c.ReadRecords(bucket)["orphaned"]; record != nil {
+			traceCount += int(record.OccurrenceCount)
+		}
+	}
+	require.Equal(t, 2, traceCount)
+}
+
+// requireDivergenceExits waits until count nodes have exited because they have records that the cluster lacks.
+func requireDivergenceExits(t *testing.T, c *simcluster.Cluster, count int) {
+	for range count {
+		err := <-c.Exits
+		require.ErrorIs(t, err, metadata.ErrRemoved)
+		require.ErrorContains(t, err, "flowdedup restore")
+	}
+}
+
 // declareMajorityLost leaves nodes a and b running, and node c as the only member.
 func declareMajorityLost(t *testing.T, c *simcluster.Cluster) {
 	cutOffNode(c, 2)
@@ -121,15 +155,16 @@ func TestLostNodeKeepsItsSpansUntilTheClusterAcceptsThem(t *testing.T) {
 	})
 }
 
-func TestLostNodesResendSpansOlderThanTheirLogs(t *testing.T) {
+func TestLostNodesKeepTheRecordsOfSpansOlderThanTheirLogs(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
 		declareMajorityLost(t, c)
 		arrival := sendOrphanedSpans(c)
 		replaceLostMajority(c)
 		time.Sleep(90 * time.Second)
 		c.World.Heal()
-		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
-		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+		requireDivergenceExits(t, c, 2)
+		require.NoError(t, checkLossIsMarked(t, c, arrival))
+		requireKeptRecords(t, c, 2)
 	})
 }
 
@@ -150,8 +185,8 @@ func TestLostNodesThatRestartHaveTheirSpansMarked(t *testing.T) {
 	})
 }
 
-// restoreCutOffFounders moves the cluster to three other nodes, and runs the founders from backups without them.
-func restoreCutOffFounders(t *testing.T, c *simcluster.Cluster) {
+// rollBackCutOffFounders moves the cluster to three other nodes, and runs the founders from backups without them.
+func rollBackCutOffFounders(t *testing.T, c *simcluster.Cluster) {
 	restartCutOffFounders(t, c, (*simhost.Machine).RestoreSnapshot)
 	c.WaitUntilReady()
 }
@@ -193,18 +228,18 @@ func rejoinFounders(t *testing.T, c *simcluster.Cluster) {
 	c.WaitUntilReady()
 }
 
-func TestFoundersRestoredTogetherResendTheirSpans(t *testing.T) {
+func TestFoundersRolledBackTogetherResendTheirSpans(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
-		restoreCutOffFounders(t, c)
+		rollBackCutOffFounders(t, c)
 		arrival := sendOrphanedSpans(c)
 		rejoinFounders(t, c)
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }
 
-func TestRestoredFoundersThatRestartResendTheirSpans(t *testing.T) {
+func TestRolledBackFoundersThatRestartResendTheirSpans(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
-		restoreCutOffFounders(t, c)
+		rollBackCutOffFounders(t, c)
 		arrival := sendOrphanedSpans(c)
 		for index := range 3 {
 			c.StopNode(index)
@@ -219,25 +254,69 @@ func TestRestoredFoundersThatRestartResendTheirSpans(t *testing.T) {
 	})
 }
 
-func TestRestoredFoundersResendSpansOlderThanTheirLogs(t *testing.T) {
+func TestRolledBackFoundersKeepTheRecordsOfSpansOlderThanTheirLogs(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", isRestarted), func(t *testing.T) {
+			runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+				rollBackCutOffFounders(t, c)
+				arrival := sendOrphanedSpans(c)
+				time.Sleep(150 * time.Second)
+				for index := 0; isRestarted && index < 3; index++ {
+					c.StopNode(index)
+				}
+				c.World.Heal()
+				if !isRestarted {
+					requireDivergenceExits(t, c, 3)
+				}
+				for _, index := range []int{0, 1, 2, 0, 1, 2} {
+					c.RestartNode(index)
+					requireDivergenceExits(t, c, 1)
+				}
+				require.NoError(t, checkLossIsMarked(t, c, arrival))
+				requireKeptRecords(t, c, 3)
+			})
+		})
+	}
+}
+
+func TestRestoredFoundersAreASeparateClusterThatLosesNoSpans(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
-		restoreCutOffFounders(t, c)
+		rollBackCutOffFounders(t, c)
+		for index := range 3 {
+			c.StopNode(index)
+			c.RestoreDirectory(index, "restored")
+		}
+		for index := range 3 {
+			c.RestartNode(index)
+		}
+		c.WaitUntilReady()
 		arrival := sendOrphanedSpans(c)
-		time.Sleep(90 * time.Second)
-		rejoinFounders(t, c)
-		require.NoError(t, requireSurvivingHistory(t, c, arrival))
+		time.Sleep(150 * time.Second)
+		c.World.Heal()
+		time.Sleep(time.Minute)
+		require.Empty(t, c.Exits)
+		require.ErrorContains(t, checkLossIsMarked(t, c, arrival), "is not marked")
+		c.Client = c.NewClient(0)
+		buckets := c.WaitUntilSealed(arrival)
+		require.EqualValues(t, 2, c.ReadRecords(buckets[len(buckets)-1])["orphaned"].OccurrenceCount)
 	})
 }
 
-func TestRestoredFoundersResendSpansBeyondTheRetainedLogs(t *testing.T) {
+func TestRolledBackFoundersWithADamagedHistoryResendTheirSpans(t *testing.T) {
 	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
-		restoreCutOffFounders(t, c)
-		_, err := c.NewClient(0).ChangeConfig(t.Context(), api.ConfigChange{Retention: new(api.Duration(2 * time.Minute))})
-		require.NoError(t, err)
+		rollBackCutOffFounders(t, c)
 		arrival := sendOrphanedSpans(c)
-		time.Sleep(150 * time.Second)
-		rejoinFounders(t, c)
-		knownissues.ExpectFailure(t, requireSurvivingHistory(t, c, arrival))
+		for index := range 3 {
+			c.StopNode(index)
+			require.NoError(t, host.WriteFile(c.Hosts[index].Disk, "/data/history", []byte("damaged")))
+		}
+		c.World.Heal()
+		for index := range 3 {
+			c.RestartNode(index)
+			time.Sleep(15 * time.Second)
+		}
+		c.WaitUntilReady()
+		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }
 
@@ -246,8 +325,8 @@ func TestLostNodeResendsTheSpansOfItsPreviousProcess(t *testing.T) {
 		declareMajorityLost(t, c)
 		replaceLostMajority(c)
 		time.Sleep(30 * time.Second)
-		arrival := sendOrphanedSpans(c)
 		time.Sleep(90 * time.Second)
+		arrival := sendOrphanedSpans(c)
 		c.StopNode(0)
 		c.RestartNode(0)
 		time.Sleep(15 * time.Second)

@@ -53,7 +53,7 @@ func runRestoreDrill(t *testing.T, live *harness.Cluster) {
 		file := "BACKUP_FILE=" + filepath.Join(backups, string(node.ID))
 		harness.ReadProcedure(t, "../docs/operations.md", "Backup").RunNextBlock(file, "DATA_DIRECTORY="+node.DataDirectory)
 		checks := harness.ReadProcedure(t, "../docs/operations.md", "Restore")
-		checks.RunNextBlock(file, "DATA_DIRECTORY="+drill.Nodes[index].DataDirectory)
+		checks.RunNextBlock(file, "INCARNATION=drill", "DATA_DIRECTORY="+drill.Nodes[index].DataDirectory)
 		defer checks.RunNextBlock("FLOWDEDUP_API=" + drill.Nodes[index].API)
 	}
 	live.StartNodes()
@@ -86,6 +86,9 @@ func TestCopyOfRunningNodeExitsAndMovedNodeRejoins(t *testing.T) {
 		requireCommandFailure(t, "is a copy of the one that node \"node-1\" is using at "+original.Peer, moved.Argv[1:]...)
 	}
 	sendNamedFlow(original, 2)
+
+	requireCommandFailure(t, "stop the node", "restore", "--data-dir", original.DataDirectory)
+	requireCommandFailure(t, "is not the data directory", "restore", "--data-dir", t.TempDir())
 
 	original.Kill()
 	moved.Restart()

@@ -20,6 +20,8 @@ type commandLine struct {
 	Agent agentCommand `cmd:"" help:"Pass the spans of an application host to the cluster."`
 	Spool spoolCommand `cmd:"" help:"Inspect an agent's spool, and drop a service's requests."`
 
+	Restore restoreCommand `cmd:"" help:"Make a directory from a backup part of a new incarnation of its cluster."`
+
 	Credentials credentialsCommand `cmd:"" help:"Create and rotate a cluster's certificates and tokens."`
 
 	Gen  genCommand  `cmd:"" help:"Send synthetic load, and optionally verify the promises."`

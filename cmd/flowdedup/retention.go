@@ -30,7 +30,7 @@ func describeDeletion(ctx context.Context, client *api.Client, retention api.Dur
 		return bucket.End.After(horizon) || bucket.FlowCount+bucket.IncompleteCount == 0
 	})
 	for _, bucket := range buckets {
-		recordCount += uint64(bucket.FlowCount + bucket.IncompleteCount)
+		recordCount += bucket.FlowCount + bucket.IncompleteCount
 	}
 	switch {
 	case len(buckets) > 0:

@@ -20,12 +20,10 @@ const (
 	maxFileSystemReserve = 1 << 30
 	// writeMargin is for the Raft commands that the shards' leaders admit at the same time.
 	writeMargin = 16 << 20
-	// alertFreeBytes is the fixed part of the free space below which the alert FlowdedupDiskFilling fires.
-	alertFreeBytes = 2 << 30
 )
 
-// diskUsage is the size of a node's files. usedBytes includes streamBytes and excludes retainedBytes.
-type diskUsage struct{ usedBytes, streamBytes, retainedBytes int64 }
+// diskUsage is the size of a node's files. usedBytes includes streamBytes.
+type diskUsage struct{ usedBytes, streamBytes int64 }
 
 // diskSample is one measurement of a node's disk.
 type diskSample struct {
@@ -77,17 +75,12 @@ func (s *diskSample) checkSpace(divisor reserveDivisor) error {
 	return nil
 }
 
-// getAvailableBytes returns the file system's free space after the deletion of this node's retained logs.
-func (s *diskSample) getAvailableBytes() int64 {
-	return int64(s.fileSystem.AvailBytes) + s.retainedBytes
-}
-
 // getLimit returns the budget, or the space that the node could use on the file system if that is less.
 func (s *diskSample) getLimit() int64 {
 	if s.fileSystem.TotalBytes == 0 {
 		return s.budget
 	}
-	return min(s.budget, s.usedBytes+s.getAvailableBytes())
+	return min(s.budget, s.usedBytes+int64(s.fileSystem.AvailBytes))
 }
 
 // getStoreSpace describes the disk for store. NeedsCompaction is metadata.NodeStatus.IsStoreFull.
@@ -117,8 +110,8 @@ func newDiskMonitor(config *Config) *diskMonitor {
 		Set(float64(config.DiskBudget))
 	factory.AddGauge("disk_used_bytes", "Disk usage that counts against the budget.",
 		func() float64 { return float64(monitor.latest.Load().usedBytes) })
-	factory.AddGauge("disk_available_bytes", "Free space of the data directory's file system, including retained logs.",
-		func() float64 { return float64(monitor.latest.Load().getAvailableBytes()) })
+	factory.AddGauge("disk_available_bytes", "Free space of the data directory's file system.",
+		func() float64 { return float64(monitor.latest.Load().fileSystem.AvailBytes) })
 	return monitor
 }
 
@@ -150,24 +143,6 @@ func (m *diskMonitor) takeSample(used diskUsage) {
 
 // checkRequestSpace fails while the node must refuse its own clients.
 func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSpace(requestDivisor) }
-
-// getRetentionSpace returns the bytes that the node could add, if it deleted retainedBytes, before it refuses requests
-// or its file system's free space nears a limit or an alert. Nodes that share the file system cannot count this node's
-// retained logs as free space.
-func (m *diskMonitor) getRetentionSpace(retainedBytes int64) int64 {
-	sample := m.latest.Load()
-	inBudget, onFileSystem := sample.getFreeBytes(requestDivisor)
-	if sample.fileSystem.TotalBytes == 0 {
-		return inBudget
-	}
-	// With requiredBytes free, getLimit is the budget, or usedBytes is at most 40% of it. The store is full at 50%.
-	requiredBytes := min(sample.budget-sample.usedBytes, sample.usedBytes*3/2)
-	if sample.fileSystem.TotalBytes > alertFreeBytes { // On a smaller file system, the alert always fires.
-		requiredBytes = max(requiredBytes, alertFreeBytes+sample.usedBytes/5)
-	}
-	onFileSystem = min(onFileSystem, int64(sample.fileSystem.AvailBytes)-requiredBytes)
-	return min(inBudget, onFileSystem+retainedBytes)
-}
 
 // checkReplicaSpace fails while the node must also refuse other nodes' records.
 func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(streamCopyDivisor) }

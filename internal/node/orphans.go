@@ -28,22 +28,23 @@ func (n *Node) openRecorder() *orphan.Recorder {
 // startRecorder sets aside the logs of earlier processes that the cluster lacks. It must precede the streams.
 func (n *Node) startRecorder() (orphan.Catalog, error) {
 	recorder := n.openRecorder()
-	if _, err := recorder.CollectLogs(n.metadata.GetInstance(), nil); err != nil {
+	if _, err := recorder.CollectLogs(n.metadata.GetIncarnation(), nil); err != nil {
 		return orphan.Catalog{}, fmt.Errorf("collect the logs that the cluster lacks: %w", err)
 	}
-	n.startComponent("stream history", func(ctx context.Context) error {
-		return recorder.Run(ctx, n.metadata, n.disk.getRetentionSpace)
+	n.startComponent("stream history", func(ctx context.Context) error { return recorder.Run(ctx, n.metadata) })
+	n.startComponent("retained logs", func(ctx context.Context) error {
+		return recorder.ExpireRetainedLogs(ctx, n.metadata)
 	})
 	return orphan.Catalog{Service: n.metadata, Recorder: recorder}, nil
 }
 
 // collectOrphansAtExit reports whether the cluster has stopped this node with cause, and lacks some of its streams.
 func (n *Node) collectOrphansAtExit(cause error) (bool, error) {
-	var cluster metadata.Instance
-	if removal, isRemoval := errors.AsType[*metadata.RemovalError](cause); isRemoval {
+	var cluster metadata.Incarnation
+	if n.metadata != nil {
+		cluster = n.metadata.GetExcludingIncarnation()
+	} else if removal, isRemoval := errors.AsType[*metadata.RemovalError](cause); isRemoval {
 		cluster = removal.Cluster
-	} else if n.metadata != nil {
-		cluster = n.metadata.GetExcludingInstance()
 	}
 	if cluster.State == nil {
 		return false, nil
@@ -59,7 +60,7 @@ func (n *Node) collectOrphansAtExit(cause error) (bool, error) {
 func (n *Node) resendOrphansAtExit(ctx context.Context, cause error) error {
 	hasOrphans, err := n.collectOrphansAtExit(cause)
 	if err == nil && (hasOrphans || errors.Is(cause, metadata.ErrRemoved)) {
-		err = n.getOrphans().ResendLogs(ctx, n.getPeerNetwork(), n.Logger)
+		err = n.getOrphans().ResendLogs(ctx, n.getPeerNetwork(), n.Logger, nil)
 	}
 	if err != nil {
 		// cause would advise the operator to empty the directory.
@@ -71,7 +72,10 @@ func (n *Node) resendOrphansAtExit(ctx context.Context, cause error) error {
 
 // resendOrphans resends what an earlier process has left, and then waits until ctx ends.
 func (n *Node) resendOrphans(ctx context.Context) error {
-	self := transport.Peer{Node: n.ID, Address: n.getAdvertisedAddress(n.Listen.Peer)}
+	self := &orphan.Member{
+		Peer:          transport.Peer{Node: n.ID, Address: n.getAdvertisedAddress(n.Listen.Peer)},
+		IncarnationID: n.metadata.GetIncarnation().ID,
+	}
 	for {
 		err := n.getOrphans().ResendLogs(ctx, n.getPeerNetwork(), n.Logger, self)
 		if err == nil || ctx.Err() != nil {

@@ -42,7 +42,6 @@ type pipeline struct {
 	batcher      *host.ReadBatcher
 	registry     *registry.Service
 	streams      *stream.Service
-	recorder     *orphan.Recorder
 	assembler    *assembly.Service
 	materializer *materialize.Service
 	usage        *usage.Meter
@@ -117,7 +116,6 @@ func (p *pipeline) startStreams() error {
 	if err != nil {
 		return err
 	}
-	p.recorder = catalog.Recorder
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
 		Transport: n.transport, ReadBatcher: p.batcher,
@@ -192,7 +190,7 @@ func (p *pipeline) recordRejection(rejection usage.Rejection) {
 func (p *pipeline) getDiskUsage() diskUsage {
 	streamBytes := p.streams.GetStatus().StoredBytes
 	usedBytes := streamBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes()
-	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes, retainedBytes: p.recorder.GetRetainedBytes()}
+	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes}
 }
 
 // getAssemblyBudget returns assembly's share of memoryBudget. A small budget must first cover what does not shrink with

@@ -56,7 +56,7 @@ func diagnoseWithoutQuorum(status *api.Status, state *metadata.State, hasLeader 
 	isMoveWaiting := func(node api.Node) bool { return node.State != api.NodeDown && state.Members[node.ID].IsMoveWaiting }
 	if waiting := joinNodeIDs(status.Nodes, isMoveWaiting); waiting != "" {
 		addProblem(status, "Make sure that they do not. Then restart a node that has kept its address with these nodes "+
-			"among its seeds, or, if there is none, remove the seeds that do not answer.",
+			"among its seeds. If there is none, stop all nodes and run `flowdedup restore` on each.",
 			"Nodes %s have new addresses, and wait because they may still run at their previous ones.", waiting)
 	}
 	switch {

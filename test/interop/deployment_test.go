@@ -95,7 +95,7 @@ func TestHelmChart(t *testing.T) {
 	require.Contains(t, flags, "--if-not-exists")
 	result := harness.TryCommand(t, append([]string{"init"}, flags...)...)
 	require.Contains(t, result.Stderr, "/etc/flowdedup/credentials") // The flags are valid, and the directory is missing.
-	output, err = exec.Command("helm", "template", chart, "--is-upgrade", "--set=image=flowdedup:1,credentialsSecret=secret").Output()
+	output, err = exec.Command("helm", "template", chart, "--is-upgrade", values).Output()
 	require.NoError(t, err)
 	require.NotContains(t, string(output), "kind: Job")
 }

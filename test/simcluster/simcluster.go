@@ -109,6 +109,11 @@ func (c *Cluster) AddNode(name string) {
 	c.startNode(len(c.nodes) - 1)
 }
 
+// RestoreDirectory is `flowdedup restore` for the stopped node at index.
+func (c *Cluster) RestoreDirectory(index int, incarnation string) {
+	require.NoError(c.t, node.RestoreDirectory(c.Hosts[index].Disk, "/data", incarnation))
+}
+
 // StopNode shuts the node at index down.
 func (c *Cluster) StopNode(index int) { c.stops[index]() }
 

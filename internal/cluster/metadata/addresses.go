@@ -39,7 +39,7 @@ func (s *Service) recordAnnouncement(node model.NodeID, entry announcement, isUp
 	}
 }
 
-// recordPeerAddress handles the address that a node of this instance has given in a discovery request or response.
+// recordPeerAddress handles the address that a node of this incarnation has given in a discovery request or response.
 func (s *Service) recordPeerAddress(node model.NodeID, address string, move moveStatus) {
 	registered := s.getStoredState().GetAddress(node)
 	hasMoved := move.HasMoved || registered != "" && registered != address

@@ -20,7 +20,11 @@ import (
 	"flowdedup/internal/testkit/simhost"
 )
 
-const testShardCount = 2
+const (
+	testShardCount = 2
+	recordPath     = "/data/" + recordFileName
+	locationPath   = "/data/" + locationFileName
+)
 
 // testCluster runs the metadata and consensus services of several nodes in virtual time.
 type testCluster struct {
@@ -29,6 +33,7 @@ type testCluster struct {
 	nodes []*testNode
 	// isInitialized is false until the first start of a node, which then calls CreateCluster like an operator.
 	isInitialized bool
+	restoreCount  int
 }
 
 type testNode struct {
@@ -129,7 +134,8 @@ func (n *testNode) start() {
 func createCluster(ctx context.Context, service *Service) error {
 	for {
 		err := service.CreateCluster(ctx)
-		if err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, ErrRejected) || host.Sleep(ctx, retryDelay) != nil {
+		isCertain := err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, ErrRejected)
+		if isCertain || host.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ type Config struct {
 	Directory string
 	// Self describes this node. Options, IsDown and IsDraining are ignored.
 	Self Member
-	// Seeds lists peer addresses of the cluster. One live seed suffices to join. creation.go has the rules for a new cluster.
+	// Seeds lists peer addresses of the cluster. One live seed suffices to join. See also CreateCluster.
 	Seeds []string
 	// Settings holds the values that the operator specified. A zero field takes its default in a new
 	// cluster and the cluster's value otherwise. A conflicting value makes Run fail.

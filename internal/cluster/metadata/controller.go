@@ -35,8 +35,6 @@ type controller struct {
 	logger *slog.Logger
 	// termID is the ID of this leader's Term.
 	termID uint64
-	// isColdStart is true until this leader has set State.ColdStartTime, if it must.
-	isColdStart bool
 
 	nodes  map[model.NodeID]*observedNode
 	shards map[model.Shard]*observedShard
@@ -235,7 +233,6 @@ func (c *controller) updateState(state *State, now time.Duration) {
 	c.updateLiveness(state, now)
 	c.raiseFormatVersion(state)
 	state.startTerm(c.termID, false)
-	c.recordColdStart(state)
 	state.upgradeIdentity()
 	c.markFillingDisks(state)
 	c.updateRefusalHistory(state)

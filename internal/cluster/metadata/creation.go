@@ -95,7 +95,7 @@ func (s *Service) prepareCreation(ctx context.Context, _ *transport.Empty) (*pre
 	err := failures.Wait()
 	if caller := s.lastCallerAddress.Load(); caller != nil {
 		response, _ := s.identifyAddress(ctx, *caller)
-		responses = append(responses, response)
+		responses = slices.Concat(responses, []*discoverResponse{response})
 	}
 	for _, response := range responses {
 		if response != nil && response.Record != nil {
@@ -141,7 +141,7 @@ func (s *Service) handleCreate(ctx context.Context, _ *transport.Empty) (*creati
 		return &creationResponse{ClusterNode: s.config.Self.Process.Node}, nil
 	}
 	s.config.Logger.Info("creating a cluster", "founders", record.MetadataGroup.Desired)
-	return &creationResponse{}, s.bindToCluster(record, record.Configuration.ClusterID, moveComplete)
+	return &creationResponse{}, s.bindToCluster(record, record.Configuration.ClusterID)
 }
 
 // buildFirstRecord returns the record of a new cluster, or the reason for which founders cannot form one.
@@ -162,8 +162,8 @@ func (s *Service) buildFirstRecord(founders []*preparation) (*clusterRecord, err
 	for _, founder := range founders {
 		node := founder.Self.Process.Node
 		if founder.Creator != s.config.Self.Process {
-			return nil, fmt.Errorf("the first seed of node %q is node %q, not %q: give all nodes the same seeds in the same order",
-				node, founder.Creator.Node, s.config.Self.Process.Node)
+			return nil, fmt.Errorf("the first seed of node %q is node %q, not %q: "+
+				"give all nodes the same seeds in the same order", node, founder.Creator.Node, s.config.Self.Process.Node)
 		}
 		if slices.Contains(group.Desired, node) {
 			return nil, fmt.Errorf("two of the first three seeds %q have the node ID %q", s.listFounderAddresses(), node)

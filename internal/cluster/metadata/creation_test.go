@@ -237,7 +237,7 @@ func TestSecondClusterThatFormatVersion5HasStoppedStaysStopped(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
 		node, first := nodes[0], newClusterRecord(newTestState(t, 3))
-		require.NoError(c, node.checkSecondClusterStop(node.getRecord()))
+		require.NoError(c, node.getDirectory().checkSecondClusterStop(node.getRecord()))
 		data := encodeFile(model.FormatVersion5, map[string]any{
 			"InstanceID": 7, "Record": first, "SecondClusterID": node.GetState().ClusterID,
 		})

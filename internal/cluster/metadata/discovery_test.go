@@ -57,8 +57,8 @@ func TestEmptyDiskRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
 	}
 }
 
-// backUpFounders returns a function that crashes the founders and restores their present disks.
-func (c *testCluster) backUpFounders() (restoreFounders func()) {
+// backUpFounders returns a function that crashes the founders and rolls their disks back to the present.
+func (c *testCluster) backUpFounders() (rollBackFounders func()) {
 	time.Sleep(10 * time.Second)
 	var snapshots []simhost.Snapshot
 	for _, founder := range c.nodes[:groupSize] {
@@ -89,11 +89,11 @@ func TestRolledBackFormerReplicasFormNoSecondGroup(t *testing.T) {
 	runClusterTest(t, 6, func(c *testCluster) {
 		founders, successors := c.nodes[:3], c.nodes[3:]
 		c.startNodes(c.nodes...)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		c.moveMetadataGroup()
 		stream := c.openStream(successors[0], successors[1])
 		c.crashNodes(successors...)
-		restoreFounders()
+		rollBackFounders()
 		for _, founder := range founders {
 			founder.start()
 		}
@@ -116,12 +116,12 @@ func TestSecondGroupWithoutWitnessesStopsOnContact(t *testing.T) {
 	runClusterTest(t, 6, func(c *testCluster) {
 		founders, successors := c.nodes[:3], c.nodes[3:]
 		c.startNodes(founders...)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		c.startNodes(successors...)
 		c.moveMetadataGroup()
 		time.Sleep(time.Minute)
 		stream := c.openStream(successors[0], successors[1])
-		restoreFounders()
+		rollBackFounders()
 		for _, founder := range founders {
 			for _, successor := range successors {
 				c.world.Partition(founder.server, successor.server)
@@ -142,10 +142,10 @@ func TestRolledBackGroupContinuesFromRunningMember(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 5, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		stream := c.openStream(c.nodes[3], c.nodes[4])
 		time.Sleep(10 * time.Second)
-		restoreFounders()
+		rollBackFounders()
 		c.startNodes(c.nodes[:3]...)
 		require.Contains(c, c.nodes[0].GetState().Streams, stream.ID)
 	})
@@ -200,7 +200,7 @@ func TestDamagedRecordIsCopiedAndNeverCreatesACluster(t *testing.T) {
 		restartWithDamage := func(nodes ...*testNode) {
 			for _, node := range nodes {
 				node.stop()
-				for _, path := range []string{node.getRecordPath(), node.getLocationPath()} {
+				for _, path := range []string{recordPath, locationPath} {
 					require.NoError(c, host.WriteFile(node.config.Host.Disk, path, []byte("damaged")))
 				}
 			}

@@ -18,7 +18,7 @@ func TestEmptiedNodeWhoseSeedsAreSilentJoinsNoDrill(t *testing.T) {
 			founders, emptied := nodes[:3], nodes[3]
 			c.crashNodes(emptied)
 			time.Sleep(downtime)
-			startWithoutWaiting(c.copyNodes(getCopySeeds(), founders...)...)
+			startWithoutWaiting(c.restoreCopies(founders...)...)
 			time.Sleep(10 * time.Second)
 			for _, founder := range founders {
 				c.world.Partition(emptied.server, founder.server)
@@ -28,16 +28,16 @@ func TestEmptiedNodeWhoseSeedsAreSilentJoinsNoDrill(t *testing.T) {
 			time.Sleep(30 * time.Second)
 			c.world.Heal()
 			require.NoError(c, emptied.WaitUntilJoined(c.newContext()))
-			require.Equal(c, founders[0].GetInstance().ID, emptied.GetInstance().ID)
+			require.Equal(c, founders[0].GetIncarnation().ID, emptied.GetIncarnation().ID)
 			c.requireProgress(nodes...)
 		})
 	}
 }
 
-func TestEmptiedMemberOfAForkRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
+func TestEmptiedMemberOfARestoredClusterRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 7, func(c *testCluster, nodes []*testNode) {
-		moved := c.moveNodes(getCopySeeds(), nodes...)
+		moved := c.restoreElsewhere(nodes...)
 		c.startNodes(moved...)
 		c.removeNodes(moved[6], moved[:3]...)
 		for _, emptied := range moved[3:] {
@@ -54,14 +54,14 @@ func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {
 	t.Parallel()
 	for _, fileCount := range []int{1, 2} {
 		runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-			drill := c.copyNodes(getCopySeeds(), nodes...)
+			drill := c.restoreCopies(nodes...)
 			disk := drill[2].server.Start().Disk
-			for _, path := range []string{nodes[2].getRecordPath(), nodes[2].getLocationPath()}[:fileCount] {
+			for _, path := range []string{recordPath, locationPath}[:fileCount] {
 				require.NoError(c, host.WriteFile(disk, path, []byte("damaged")))
 			}
 			drill[2].server.Crash()
 			c.startNodes(drill...)
-			require.Equal(c, drill[0].GetInstance().ID, drill[2].GetInstance().ID)
+			require.Equal(c, drill[0].GetIncarnation().ID, drill[2].GetIncarnation().ID)
 			c.requireProgress(slices.Concat(nodes, drill)...)
 		})
 	}
@@ -70,8 +70,8 @@ func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {
 func TestCopyWithADamagedRecordThatStartsFirstWaitsForItsDrill(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		drill := c.copyNodes(getCopySeeds(), nodes...)
-		require.NoError(c, host.WriteFile(drill[2].server.Start().Disk, nodes[2].getRecordPath(), []byte("damaged")))
+		drill := c.restoreCopies(nodes...)
+		require.NoError(c, host.WriteFile(drill[2].server.Start().Disk, recordPath, []byte("damaged")))
 		drill[2].server.Crash()
 		c.crashNodes(nodes[2])
 		drill[2].start()
@@ -80,20 +80,19 @@ func TestCopyWithADamagedRecordThatStartsFirstWaitsForItsDrill(t *testing.T) {
 		require.Nil(c, drill[2].record.Load())
 		c.startNodes(nodes[2], drill[0], drill[1])
 		c.requireProgress(slices.Concat(nodes, drill)...)
-		require.Equal(c, drill[0].GetInstance().ID, drill[2].GetInstance().ID)
-		require.NotEqual(c, nodes[0].GetInstance().ID, drill[2].GetInstance().ID)
+		require.Equal(c, drill[0].GetIncarnation().ID, drill[2].GetIncarnation().ID)
+		require.NotEqual(c, nodes[0].GetIncarnation().ID, drill[2].GetIncarnation().ID)
 	})
 }
 
-func TestForkRestartsWithAMissingLocation(t *testing.T) {
+func TestRestoredClusterRestartsWithAMissingLocation(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		moved := c.moveNodes(getCopySeeds(), nodes...)
+		moved := c.restoreElsewhere(nodes...)
 		c.startNodes(moved...)
 		time.Sleep(10 * time.Second)
 		disk := moved[2].config.Host.Disk
-		require.NoError(c, disk.Remove(moved[2].getLocationPath()))
-		require.NoError(c, disk.Remove(moved[2].getForkPath()))
+		require.NoError(c, disk.Remove(locationPath))
 		require.NoError(c, host.SyncDirectory(disk, moved[2].config.Directory))
 		c.crashNodes(moved...)
 		c.startNodes(moved...)
@@ -106,7 +105,7 @@ func TestNodeWithADamagedRecordRejoinsAlthoughItsSeedsAreGone(t *testing.T) {
 	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
 		damaged := nodes[3]
 		damaged.stop()
-		require.NoError(c, host.WriteFile(damaged.config.Host.Disk, damaged.getRecordPath(), []byte("damaged")))
+		require.NoError(c, host.WriteFile(damaged.config.Host.Disk, recordPath, []byte("damaged")))
 		c.crashNodes(damaged)
 		damaged.seeds = []string{"gone:1"}
 		c.startNodes(damaged)

@@ -10,7 +10,7 @@ import (
 )
 
 // A process can acknowledge spans in a history that the cluster does not continue: if it was declared lost while it was
-// cut off, or if it belongs to a metadata group that was restored from old disks. When it meets the cluster, it
+// cut off, or if it belongs to a metadata group that has restarted from old disks. When it meets the cluster, it
 // compares the two histories to find those spans.
 
 // maxExclusionPeerCount bounds Exclusion.Peers.
@@ -18,9 +18,9 @@ const maxExclusionPeerCount = 8
 
 // Exclusion describes the requests that this process has acknowledged and the cluster lacks.
 type Exclusion struct {
-	// InstanceID and Peers locate the cluster.
-	InstanceID uint64
-	Peers      []transport.Peer
+	// IncarnationID and Peers locate the cluster.
+	IncarnationID uint64 `json:"InstanceID"`
+	Peers         []transport.Peer
 	// Streams hold the requests from FirstEpoch on, unless their logs are released.
 	Streams    []model.StreamID
 	FirstEpoch model.Epoch
@@ -38,26 +38,15 @@ func (e *Exclusion) AddArrivals(added model.TimeRange) {
 	}
 }
 
-// Instance is a state together with the instance ID that calls to its members need.
-type Instance struct {
-	ID    uint64
-	State *State
-}
-
-// GetInstance returns GetState with its instance ID.
-func (s *Service) GetInstance() Instance {
-	return Instance{s.config.Transport.GetClusterID(), s.GetState()}
-}
-
-// GetExcludingInstance returns the cluster that has made Run end. Its State is nil if Run had another cause.
-func (s *Service) GetExcludingInstance() Instance {
+// GetExcludingIncarnation returns the cluster that has made Run end. Its State is nil if Run had another cause.
+func (s *Service) GetExcludingIncarnation() Incarnation {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
-	return Instance{s.config.Transport.GetClusterID(), s.history.excluding}
+	return Incarnation{s.getIncarnationID(), s.history.excluding}
 }
 
-func (i Instance) newExclusion() *Exclusion {
-	exclusion := &Exclusion{InstanceID: i.ID}
+func (i Incarnation) newExclusion() *Exclusion {
+	exclusion := &Exclusion{IncarnationID: i.ID}
 	for _, member := range i.State.listMembers() {
 		if member.isLive() && len(exclusion.Peers) < maxExclusionPeerCount {
 			exclusion.Peers = append(exclusion.Peers, member.GetPeer())
@@ -66,10 +55,12 @@ func (i Instance) newExclusion() *Exclusion {
 	return exclusion
 }
 
-// RemovalError is the ErrRemoved of New. Cluster has the state in the directory's record.
+// RemovalError is an ErrRemoved that names the cluster. Cluster has only the state in that cluster's record.
 type RemovalError struct {
-	Cluster Instance
+	Cluster Incarnation
 	reason  string
+	// record is that record if this node has not adopted it.
+	record *clusterRecord
 }
 
 func (e *RemovalError) Error() string { return e.reason }
@@ -99,11 +90,15 @@ func (h *processHistory) recordState(state *State) {
 
 // fetchExcludingState follows the end of the membership with cause.
 func (s *Service) fetchExcludingState(ctx context.Context, cause error) {
-	if !errors.Is(cause, ErrRemoved) && !errors.Is(cause, ErrSuperseded) && !errors.Is(cause, errOutdatedGroup) {
+	causes := []error{ErrRemoved, ErrSuperseded, errOutdatedGroup, errUnlistedDirectory}
+	if !slices.ContainsFunc(causes, func(target error) bool { return errors.Is(cause, target) }) {
 		return
 	}
-	newest := s.GetState()
-	if record := s.getRecord(); newest.Version == 0 || newest.IsRegistered(s.config.Self.Process) {
+	newest, record := s.GetState(), s.getRecord()
+	if removal, isRemoval := errors.AsType[*RemovalError](cause); isRemoval {
+		record = removal.record
+	}
+	if newest.Version == 0 || newest.IsRegistered(s.config.Self.Process) {
 		newest = record.buildState()
 		for _, state := range callEach(ctx, record.Members, recoveryTimeout, s.fetchSnapshot) {
 			if state.Version > newest.Version && !state.IsRegistered(s.config.Self.Process) {
@@ -126,7 +121,7 @@ func (s *Service) GetExclusion() *Exclusion {
 		return nil
 	}
 	from := h.findSharedEnd(s.config.Self.getReplica())
-	exclusion := Instance{s.config.Transport.GetClusterID(), h.excluding}.newExclusion()
+	exclusion := Incarnation{s.getIncarnationID(), h.excluding}.newExclusion()
 	exclusion.FirstEpoch = h.registered.Settings.GetEpoch(from)
 	exclusion.Arrivals = model.TimeRange{From: from, To: s.GetTime() + 1}
 	exclusion.HasAllLogs = exclusion.FirstEpoch >= h.registered.GetBodyWatermark()

@@ -56,9 +56,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 				return err
 			}
 		}
-		if isClosed(s.joined) {
-			s.updatePeers()
-		} else if isRegistered {
+		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
 				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
 				s.confirmLocation()
@@ -140,12 +138,12 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *State) error {
 	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
-	if id := s.config.Transport.GetClusterID(); id != state.ClusterID {
-		request.Member.ForkID = id
+	if id := s.getIncarnationID(); id != state.ClusterID {
+		request.Member.IncarnationID = id
 	}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
 		request.Replaces = previous.Process.Incarnation
-		if isFenced, err := s.checkPredecessor(ctx, previous); err != nil || !isFenced {
+		if isFenced, err := s.checkPredecessor(ctx, state, previous); err != nil || !isFenced {
 			return err
 		}
 	}
@@ -153,7 +151,7 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 		return err
 	}
 	if !state.IsLive(s.config.Self.Process.Node) {
-		s.replacedIncarnation = request.Replaces
+		s.replacedRunID = request.Replaces
 	}
 	// The leader refuses every operation of a node that was removed since state. The next heartbeat shows that.
 	attemptContext, cancel := context.WithTimeout(ctx, registrationAttemptTimeout)

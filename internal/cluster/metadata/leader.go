@@ -161,7 +161,6 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
 		l.inheritedVersion = base.Version
 		l.controller.previousLeaderEnd = base.Time // No heartbeat reaches l before its first commit.
-		l.controller.isColdStart = base.hasPreviousProcess(l.config.Self.Process)
 	}
 	next.advanceTime(now, l.getMonotonicTime())
 	assumeOutage(base, next)

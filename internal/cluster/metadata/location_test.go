@@ -1,29 +1,27 @@
 package metadata
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"flowdedup/internal/platform/host"
-	"flowdedup/test/knownissues"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestNodeThatWasDownDuringTheBackupDoesNotJoinTheRestoredCluster(t *testing.T) {
+func TestNodeThatWasDownOnTheOldDisksDoesNotJoinThem(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
 		founders, omitted := nodes[:3], nodes[3]
 		c.crashNodes(omitted)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		for range 2 {
 			c.startNodes(omitted)
 			c.crashNodes(omitted)
 		}
-		restoreFounders()
+		rollBackFounders()
 		c.startNodes(founders...)
 		omitted.start()
 		require.ErrorIs(c, c.waitForExit(omitted), errUnlistedDirectory)
@@ -33,18 +31,18 @@ func TestNodeThatWasDownDuringTheBackupDoesNotJoinTheRestoredCluster(t *testing.
 	})
 }
 
-func TestLaterNodeOfAnEarlierReleaseDoesNotJoinTheRestoredCluster(t *testing.T) {
+func TestLaterNodeOfAnEarlierReleaseDoesNotJoinOldDisks(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		founders, added := c.nodes[:3], c.nodes[3]
 		c.startNodes(founders...)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		c.startNodes(added)
 		current := added.startLocation
-		version4Location := location{InstanceID: current.InstanceID, Address: current.Address, Peers: current.Peers}
-		require.NoError(c, added.writeLocation(version4Location))
+		version4Location := location{IncarnationID: current.IncarnationID, Address: current.Address, Peers: current.Peers}
+		require.NoError(c, added.getDirectory().writeLocation(version4Location))
 		c.crashNodes(added)
-		restoreFounders()
+		rollBackFounders()
 		c.startNodes(founders...)
 		added.start()
 		require.ErrorIs(c, c.waitForExit(added), errUnlistedDirectory)
@@ -56,16 +54,17 @@ func TestMetadataReplicaThatWasDownDuringTheBackupStopsNoRestoredNode(t *testing
 	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
 		founders, omitted := nodes[:3], nodes[3]
 		c.crashNodes(omitted)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		c.startNodes(omitted)
 		time.Sleep(time.Minute)
 		require.NoError(c, omitted.SetDraining(c.newContext(), founders[2].getID(), true))
 		time.Sleep(30 * time.Second)
 		c.crashNodes(omitted)
-		restoreFounders()
+		rollBackFounders()
+		c.restoreNodes(founders...)
 		c.startNodes(founders...)
 		omitted.start()
-		require.ErrorIs(c, c.waitForExit(omitted), errUnlistedDirectory)
+		require.ErrorIs(c, c.waitForExit(omitted), errOtherIncarnation)
 		time.Sleep(10 * time.Second)
 		c.requireProgress(founders...)
 	})
@@ -86,6 +85,7 @@ func TestDrillAtFormerAddressesIsASeparateCluster(t *testing.T) {
 				copied.server.RestoreSnapshot(original.server.TakeSnapshot())
 				copies = append(copies, &copied)
 			}
+			c.restoreNodes(copies...)
 			c.nodes = slices.Concat(running, copies)
 			return copies
 		}
@@ -104,15 +104,14 @@ func TestDrillAtFormerAddressesIsASeparateCluster(t *testing.T) {
 	})
 }
 
-func TestForkRestartsWithTwoDamagedLocations(t *testing.T) {
+func TestRestoredClusterRestartsWithTwoDamagedLocations(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		moved := c.moveNodes(getCopySeeds(), nodes...)
+		moved := c.restoreElsewhere(nodes...)
 		c.startNodes(moved...)
 		time.Sleep(10 * time.Second)
 		for _, node := range moved[1:] {
-			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getLocationPath(), nil))
-			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getForkPath(), nil))
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, locationPath, nil))
 		}
 		c.crashNodes(moved...)
 		c.startNodes(moved...)
@@ -123,19 +122,19 @@ func TestForkRestartsWithTwoDamagedLocations(t *testing.T) {
 func TestRestartCompletesAMoveThatOnlyOneNodeHasStored(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		var locations []location
-		for _, node := range nodes {
-			// Host names as seeds stay the same in a move.
-			stored := node.joinedLocation
-			stored.Peers = append(getCopySeeds(), stored.Peers...)
+		moved := c.restoreElsewhere(nodes...)
+		var locations []*location
+		for _, node := range moved {
+			stored, err := readStoredValue[location](directory{node.server.Start().Disk, "/data"}, locationFileName)
+			require.NoError(c, err)
 			locations = append(locations, stored)
-			require.NoError(c, node.writeLocation(stored))
+			node.server.Crash()
 		}
-		moved := c.moveNodes(getCopySeeds(), nodes...)
 		c.startNodes(moved...)
 		for index := 1; index < len(moved); index++ {
-			require.NoError(c, moved[index].writeLocation(locations[index]))
-			require.NoError(c, moved[index].saveRecord(nodes[index].record.Load()))
+			files := moved[index].getDirectory()
+			require.NoError(c, files.writeLocation(*locations[index]))
+			require.NoError(c, files.writeRecord(nodes[index].record.Load(), locations[index].IncarnationID))
 		}
 		c.crashNodes(moved...)
 		c.startNodes(moved...)
@@ -143,23 +142,23 @@ func TestRestartCompletesAMoveThatOnlyOneNodeHasStored(t *testing.T) {
 	})
 }
 
-func TestDrillWithDamagedLocationsKeepsItsInstanceID(t *testing.T) {
+func TestDrillWithDamagedLocationsKeepsItsIncarnationID(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
 		c.crashNodes(nodes[3])
 		time.Sleep(time.Minute)
-		drill := c.copyNodes(getCopySeeds(), nodes[:3]...)
+		drill := c.restoreCopies(nodes[:3]...)
 		c.startNodes(drill...)
 		c.startNodes(nodes[3])
 		time.Sleep(10 * time.Second)
-		instanceID := drill[0].GetInstance().ID
+		incarnationID := drill[0].GetIncarnation().ID
 		c.crashNodes(drill[0])
 		c.removeLocations(drill[1:]...)
 		startWithoutWaiting(drill[1:]...)
 		time.Sleep(time.Minute)
 		for _, node := range drill[1:] {
 			require.Empty(c, node.exited)
-			require.Equal(c, instanceID, node.GetInstance().ID)
+			require.Equal(c, incarnationID, node.GetIncarnation().ID)
 		}
 		c.startNodes(drill[0])
 		c.requireProgress(slices.Concat(drill, nodes)...)
@@ -172,21 +171,18 @@ func TestBackupThatIsRestoredTwiceWithTheSameSeedsFormsTwoClusters(t *testing.T)
 		founders, added := c.nodes[:3], c.nodes[3:]
 		c.startNodes(founders...)
 		time.Sleep(10 * time.Second)
-		first := c.moveNodes(getCopySeeds(), founders...)
+		first := c.restoreElsewhere(founders...)
 		for _, node := range added {
 			node.seeds = getCopySeeds()
 		}
 		c.startNodes(first...)
 		c.startNodes(added...)
 		c.removeNodes(added[0], first...)
-		second := c.copyNodes(getCopySeeds(), founders...)
+		second := c.restoreCopies(founders...)
 		startWithoutWaiting(second...)
 		time.Sleep(20 * time.Second)
 		c.requireProgress(added...)
-		var failure error
-		if added[0].GetInstance().ID == second[0].GetInstance().ID {
-			failure = errors.New("both clusters have the same instance ID, and accept each other's calls")
-		}
-		knownissues.ExpectFailure(c, failure)
+		c.requireProgress(second...)
+		require.NotEqual(c, added[0].getIncarnationID(), second[0].getIncarnationID())
 	})
 }

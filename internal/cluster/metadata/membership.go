@@ -15,7 +15,7 @@ const maxRemovedCount = 1024
 
 type registration struct {
 	Member Member
-	// Replaces is the incarnation that the caller saw registered. It keeps a delayed request of an
+	// Replaces is the run ID that the caller saw registered. It keeps a delayed request of an
 	// earlier process from superseding a later one.
 	Replaces uint64
 	// LatestFormat is the latest format version that the process reads.
@@ -66,8 +66,8 @@ func (s *State) registerMember(request *registration) error {
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
 		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
 		member.IsDown = s.Evictions[node] != nil
-		if member.ForkID == 0 && member.Address == previous.Address { // A node of format version 5 does not set it.
-			member.ForkID = previous.ForkID
+		if member.IncarnationID == 0 && member.Address == previous.Address { // A node of format version 5 does not set it.
+			member.IncarnationID = previous.IncarnationID
 		}
 		for id := range s.Streams {
 			s.setCopyConfirmed(id, node, false)
@@ -101,11 +101,15 @@ func (s *State) setDraining(change *drainChange) error {
 		return fmt.Errorf("draining node %q would leave %d nodes, and the minimum is %d: %s",
 			change.Node, remainingCount, groupSize, remedy)
 	}
-	if s.Members[change.Node].IsDraining != change.IsDraining {
-		member := s.editMember(change.Node)
-		member.IsDraining, member.IsLeaving, member.LastStreamBeforeDrain = change.IsDraining, false, s.LastStreamID
-	}
+	s.markDraining(change.Node, change.IsDraining)
 	return nil
+}
+
+func (s *State) markDraining(node model.NodeID, isDraining bool) {
+	if s.Members[node].IsDraining != isDraining {
+		member := s.editMember(node)
+		member.IsDraining, member.IsLeaving, member.LastStreamBeforeDrain = isDraining, false, s.LastStreamID
+	}
 }
 
 func (s *State) removeDrainedNode(node model.NodeID) error {

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,82 +14,55 @@ import (
 )
 
 // A directory at a new address may be a copy whose original, the predecessor, is only paused or cut off. Before it
-// takes part in the predecessor's instance, the node therefore makes only discovery calls until
+// takes part in the predecessor's incarnation, the node therefore makes only discovery calls until
 //   - the leader has marked the predecessor down, or,
 //   - without a leader, the silent predecessors cannot form a quorum, or the operator has confirmed the move.
 
-// moveState is the progress of a node whose address differs from that of its location.
-type moveState int32
-
-const (
-	// moveComplete is also the state of a node that has not moved.
-	moveComplete moveState = iota
-	// moveWaiting limits the node to discovery calls.
-	moveWaiting
-	// moveForked lasts until the node has joined the instance that it forked. It follows seeds of another instance.
-	moveForked
-	// moveAdmitted lasts until the node has joined the instance that it has selected.
-	moveAdmitted
-)
-
-// moveStatus is the part of the discovery messages that describes the sender's moveState.
+// moveStatus is the part of the discovery messages that describes the sender's phase.
 type moveStatus struct {
+	// HasMoved is true until the sender has joined at its new address, and IsWaiting in phaseMoving.
 	HasMoved, IsWaiting bool `cbor:",omitempty"`
-	// IsNewFork is also true with IsWaiting, so that earlier releases do not follow the node.
-	IsNewFork bool
 }
 
 func (s *Service) getMoveStatus() moveStatus {
-	state := moveState(s.moveState.Load())
+	current := s.getPhase()
 	return moveStatus{
-		HasMoved: state != moveComplete && s.hasMoved(), IsWaiting: state == moveWaiting,
-		IsNewFork: state == moveForked || state == moveWaiting,
+		HasMoved:  (current == phaseMoving || current == phaseAdmitted) && s.hasMoved(),
+		IsWaiting: current == phaseMoving,
 	}
 }
 
-func (s *Service) setInstance(instanceID uint64, state moveState) {
-	// No other call may be made or served in between.
-	s.config.Transport.SetDiscoveryOnly(true)
-	s.config.Transport.SetClusterID(instanceID)
-	s.moveState.Store(int32(state))
-	s.config.Transport.SetDiscoveryOnly(state == moveWaiting)
-}
-
-// moveEvidence is the result of one round of calls of a node in moveWaiting.
+// moveEvidence is the result of one round of calls of a node in phaseMoving.
 type moveEvidence struct {
-	// responses are from all nodes of the cluster, and peers from the other processes of this instance.
+	// responses are from the nodes of this incarnation, and peers from those other than this process.
 	responses, peers []*discoverResponse
 	record           *clusterRecord
 	// silentVoters lists the metadata voters at whose registered address nothing answers or refuses the connection.
 	silentVoters []model.NodeID
-	// emptyFounderCount is the number of founders that have answered without a record.
-	emptyFounderCount int
 }
 
 func (e *moveEvidence) isMajority(voters []model.NodeID) bool {
 	return 2*len(voters) > len(e.record.MetadataGroup.Voters)
 }
 
-// waitForMove returns once the node has left moveWaiting, or with an error if its predecessor is running.
+// waitForMove runs phaseMoving.
 func (s *Service) waitForMove(ctx context.Context) error {
 	loggedAt := time.Now()
-	for delay := retryDelay; s.getMoveStatus().IsWaiting; delay = min(2*delay, rediscoveryInterval) {
-		evidence := s.collectMoveEvidence(ctx)
+	for delay := retryDelay; ; delay = min(2*delay, rediscoveryInterval) {
+		responses := s.runDiscoveryRound(ctx)
+		if err := s.checkSeedIncarnation(responses); err != nil {
+			return err
+		}
+		evidence := s.collectMoveEvidence(ctx, responses)
 		if _, err := s.checkNotRunningAt(ctx, s.startLocation.Address); err != nil {
 			return err
 		}
 		obstacle := s.findMoveObstacle(ctx, evidence)
-		switch {
-		case obstacle == "":
-			s.setInstance(s.startLocation.InstanceID, moveAdmitted)
+		if obstacle == "" {
+			s.enterPhase(phaseAdmitted)
 			return nil
-		case s.areFoundersCopies(evidence):
-			s.config.Logger.Warn("all founders have moved: they continue as a cluster that excludes their previous addresses")
-			s.setInstance(s.getForkID(), moveForked)
-			return nil
-		case s.followSeeds(evidence.responses):
-			return nil
-		case time.Since(loggedAt) > waitingLogInterval:
+		}
+		if time.Since(loggedAt) > waitingLogInterval {
 			loggedAt = time.Now()
 			s.config.Logger.Warn("this node has moved, and cannot join yet",
 				"previous_address", s.startLocation.Address, "reason", obstacle)
@@ -99,19 +71,12 @@ func (s *Service) waitForMove(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
 }
 
-func (s *Service) collectMoveEvidence(ctx context.Context) *moveEvidence {
-	responses := s.runDiscoveryRound(ctx)
-	evidence := &moveEvidence{responses: s.selectOwnCluster(responses)}
-	for _, founder := range s.listFounderResponses(responses) {
-		if founder.Record == nil {
-			evidence.emptyFounderCount++
-		}
-	}
+func (s *Service) collectMoveEvidence(ctx context.Context, responses []*discoverResponse) *moveEvidence {
+	evidence := &moveEvidence{responses: selectIncarnation(responses, s.getIncarnationID())}
 	evidence.peers = slices.DeleteFunc(slices.Clone(evidence.responses), func(r *discoverResponse) bool {
-		return r.getInstanceID() != s.startLocation.InstanceID || r.Self.Process == s.config.Self.Process
+		return r.Self.Process == s.config.Self.Process
 	})
 	evidence.record = findNewestRecord(append(slices.Clip(evidence.peers), &discoverResponse{Record: s.record.Load()}))
 	voters := evidence.record.buildState().lookUpMembers(evidence.record.MetadataGroup.Voters)
@@ -127,7 +92,7 @@ func (s *Service) collectMoveEvidence(ctx context.Context) *moveEvidence {
 	return evidence
 }
 
-// findMoveObstacle returns the reason for which this node may not join its previous instance yet, or "".
+// findMoveObstacle returns the reason for which this node may not join yet, or "".
 func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) string {
 	self := s.config.Self.Process.Node
 	if index := slices.IndexFunc(evidence.peers, func(r *discoverResponse) bool { return r.HasLeader }); index >= 0 {
@@ -151,9 +116,10 @@ func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) 
 		}
 		if missing := s.listMissingVoters(evidence); evidence.isMajority(missing) {
 			return fmt.Sprintf("nodes %v, a majority of the metadata group, do not answer: start them, or, "+
-				"if they are lost, restart the moved nodes with only their new IP addresses as seeds", missing)
+				"if they are lost, stop all nodes and run `flowdedup restore` on each", missing)
 		}
-		return "no node answers that has kept its address: start one, or remove the seeds that do not answer"
+		return "no node answers that has kept its address: start one, or, if all have moved, stop them and run " +
+			"`flowdedup restore` on each"
 	}
 	announced := s.listAnnouncements()
 	movedVoters := slices.DeleteFunc(slices.Clone(evidence.silentVoters), func(node model.NodeID) bool {
@@ -176,16 +142,6 @@ func (s *Service) isOwnAddress(address string, responses []*discoverResponse) bo
 	})
 }
 
-// areFoundersCopies reports whether all founders have moved and found no way into their previous instance. That happens
-// if the seeds are host names. A minority of them may be empty. It is false while a quorum may be running unmoved.
-func (s *Service) areFoundersCopies(evidence *moveEvidence) bool {
-	founders := s.listFounderResponses(evidence.responses)
-	return len(founders)+evidence.emptyFounderCount == len(s.listFounderAddresses()) &&
-		len(founders) > evidence.emptyFounderCount && !evidence.isMajority(s.listMissingVoters(evidence)) &&
-		!slices.ContainsFunc(founders, func(r *discoverResponse) bool { return !r.HasMoved || !r.IsNewFork }) &&
-		!slices.ContainsFunc(evidence.responses, func(r *discoverResponse) bool { return r.HasLeader })
-}
-
 // listMissingVoters returns the silent voters that are not known to run at another address.
 func (s *Service) listMissingVoters(evidence *moveEvidence) []model.NodeID {
 	announced := s.listAnnouncements()
@@ -195,12 +151,7 @@ func (s *Service) listMissingVoters(evidence *moveEvidence) []model.NodeID {
 	})
 }
 
-func (s *Service) listFounderResponses(responses []*discoverResponse) []*discoverResponse {
-	founders, _ := s.matchFounders(responses)
-	return founders
-}
-
-// fetchSnapshot returns the state of member, which may belong to another instance of this node's cluster.
+// fetchSnapshot returns the state of member, which may belong to another incarnation of this node's cluster.
 func (s *Service) fetchSnapshot(ctx context.Context, member *Member) (*State, error) {
 	method := snapshotMethod
 	method.IsAnonymous = true
@@ -244,37 +195,26 @@ func (s *Service) checkNotRunningAt(ctx context.Context, address string) (isSile
 }
 
 func (s *Service) isFromOriginal(response *discoverResponse) bool {
-	return response.Self.getReplica() == s.config.Self.getReplica() && response.Self.Process != s.config.Self.Process
+	return response.Self.getReplica() == s.config.Self.getReplica() && response.Self.Process != s.config.Self.Process &&
+		response.Record != nil && response.getIncarnationID() == s.getIncarnationID()
 }
 
 func newCopyError(original *discoverResponse) error {
 	return fmt.Errorf("the data directory is a copy of the one that node %q is using at %s: stop that node first, "+
-		"or give this one seeds that name only other copies", original.Self.Process.Node, original.Self.Address)
+		"or run `flowdedup restore` on the copies to start a separate cluster",
+		original.Self.Process.Node, original.Self.Address)
 }
 
-// checkPredecessor returns an error if previous, the registered process of this node, runs on the original of this
+// checkPredecessor returns an error if previous, the process of this node in state, runs on the original of this
 // directory. isFenced is false while that is possible and the leader has not marked it down.
-func (s *Service) checkPredecessor(ctx context.Context, previous *Member) (isFenced bool, err error) {
-	hasForked := s.config.Transport.GetClusterID() != s.startLocation.InstanceID
-	if previous.getReplica() != s.config.Self.getReplica() ||
-		hasForked && previous.Address == cmp.Or(s.startLocation.Address, previous.Address) {
+func (s *Service) checkPredecessor(ctx context.Context, state *State, previous *Member) (isFenced bool, err error) {
+	if previous.getReplica() != s.config.Self.getReplica() || state.getIncarnationID(previous) != s.getIncarnationID() {
 		return true, nil
-	}
-	if s.startLocation.MayBeUnlisted && s.config.Transport.GetClusterID() != s.getRecord().Configuration.ClusterID {
-		// A copy that has fetched its record has replaced its location too, so only the original shows the fork.
-		original, _ := s.identifyAddress(ctx, previous.Address)
-		if original != nil && original.Record != nil && original.getInstanceID() != s.config.Transport.GetClusterID() {
-			return true, nil
-		}
 	}
 	isSilent, err := s.checkNotRunningAt(ctx, previous.Address)
 	return !isSilent || previous.IsDown, err
 }
 
 func (s *Service) identifyMember(ctx context.Context, member *Member) (*discoverResponse, error) {
-	response, err := identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
-	if err == nil {
-		response.calledAddress = member.Address
-	}
-	return response, err
+	return identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
 }

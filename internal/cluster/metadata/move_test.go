@@ -31,6 +31,28 @@ func (c *testCluster) moveNodes(seeds []string, nodes ...*testNode) []*testNode 
 	return c.copyNodes(seeds, nodes...)
 }
 
+// restoreNodes makes the directories of nodes, which are stopped, a new incarnation.
+func (c *testCluster) restoreNodes(nodes ...*testNode) {
+	c.restoreCount++
+	for _, node := range nodes {
+		require.NoError(c, RestoreDirectory(node.server.Start().Disk, "/data", node.getID(), fmt.Sprint(c.restoreCount)))
+		node.server.Crash()
+	}
+}
+
+// restoreCopies returns unstarted copies of originals in a new incarnation, with getCopySeeds.
+func (c *testCluster) restoreCopies(originals ...*testNode) []*testNode {
+	copies := c.copyNodes(getCopySeeds(), originals...)
+	c.restoreNodes(copies...)
+	return copies
+}
+
+// restoreElsewhere is restoreCopies after the machines of nodes have been powered off.
+func (c *testCluster) restoreElsewhere(nodes ...*testNode) []*testNode {
+	c.crashNodes(nodes...)
+	return c.restoreCopies(nodes...)
+}
+
 func startWithoutWaiting(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.start()
@@ -125,7 +147,7 @@ func TestDeclareLostFindsSurvivorsAtNewAddresses(t *testing.T) {
 			c.crashNodes(nodes...)
 			survivors := []*testNode{nodes[0], c.copyNodes(nodes[1].seeds, nodes[1])[0]}
 			if isOperatorMoved {
-				survivors = c.copyNodes(getCopySeeds(), nodes[:2]...)
+				survivors = c.restoreCopies(nodes[:2]...)
 			}
 			startWithoutWaiting(survivors...)
 			time.Sleep(10 * time.Second)
@@ -146,7 +168,9 @@ func TestOtherNodesFollowSeedsThatHaveAllMoved(t *testing.T) {
 			moved = append(moved, c.moveNodes(getCopySeeds()[:seedCount], nodes[3])...)
 			c.crashNodes(nodes[4])
 			nodes[4].seeds = getCopySeeds()[:seedCount]
-			c.startNodes(append(moved, nodes[4])...)
+			moved = append(moved, nodes[4])
+			c.restoreNodes(moved...)
+			c.startNodes(moved...)
 		})
 	}
 }
@@ -156,7 +180,7 @@ func TestRestoreFindsAMetadataGroupOutsideTheSeeds(t *testing.T) {
 	runMoveTest(t, 6, func(c *testCluster, nodes []*testNode) {
 		c.moveMetadataGroup()
 		time.Sleep(10 * time.Second)
-		c.startNodes(c.moveNodes(getCopySeeds(), nodes...)...)
+		c.startNodes(c.restoreElsewhere(nodes...)...)
 	})
 }
 
@@ -164,14 +188,14 @@ func TestAllNodesMoveBehindUnchangedSeeds(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
 		c.addCopySeeds()
-		c.startNodes(c.moveNodes(getCopySeeds(), nodes...)...)
+		c.startNodes(c.restoreElsewhere(nodes...)...)
 	})
 }
 
 func TestCopyAtTheAddressOfOneSeedIsNotFollowed(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		copies := c.copyNodes(getCopySeeds(), nodes...)
+		copies := c.restoreCopies(nodes...)
 		c.startNodes(copies...)
 		// The original has a seed at whose address a copy runs.
 		original := nodes[0]
@@ -189,7 +213,7 @@ func TestCopyAtTheAddressOfOneSeedIsNotFollowed(t *testing.T) {
 func (c *testCluster) removeLocations(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.stop()
-		require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getLocationPath(), nil))
+		require.NoError(c, host.WriteFile(node.config.Host.Disk, locationPath, nil))
 	}
 	c.crashNodes(nodes...)
 }
@@ -198,7 +222,7 @@ func TestCopiesWithoutLocationsFormTheirOwnCluster(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
 		c.removeLocations(nodes...)
-		copies := c.copyNodes(getCopySeeds(), nodes...)
+		copies := c.restoreCopies(nodes...)
 		c.startNodes(nodes...)
 		c.crashNodes(nodes[3])
 		copies[3].start()
@@ -243,6 +267,7 @@ func TestRestoreSucceedsWithAnyOrderOfSeeds(t *testing.T) {
 		runMoveTest(t, 4, func(c *testCluster, nodes []*testNode) {
 			seeds := append(getCopySeeds(), "copy3:1")
 			moved := c.moveNodes(seeds, nodes...)
+			c.restoreNodes(moved...)
 			for index := firstReordered; index < len(moved); index++ {
 				moved[index].seeds = slices.Concat(seeds[index:], seeds[:index])
 			}
@@ -251,18 +276,18 @@ func TestRestoreSucceedsWithAnyOrderOfSeeds(t *testing.T) {
 	}
 }
 
-func TestNodeThatJoinedAfterTheBackupDoesNotJoinTheRestoredCluster(t *testing.T) {
+func TestNodeThatJoinedAfterTheOldDisksDoesNotJoinThem(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		founders, added := c.nodes[:3], c.nodes[3]
 		c.startNodes(founders...)
-		restoreFounders := c.backUpFounders()
+		rollBackFounders := c.backUpFounders()
 		c.startNodes(added)
 		c.crashNodes(added)
-		restoreFounders()
+		rollBackFounders()
 		c.startNodes(founders...)
 		added.start()
-		require.ErrorContains(c, c.waitForExit(added), "restored")
+		require.ErrorIs(c, c.waitForExit(added), errUnlistedDirectory)
 		require.NotContains(c, founders[0].GetState().Members, added.getID())
 		c.crashNodes(added)
 		added.wipeDisk()
@@ -278,7 +303,7 @@ func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
 			runClusterTest(t, 3+len(drainedIndexes), func(c *testCluster) {
 				founders, added := c.nodes[:3], c.nodes[3:]
 				c.startNodes(founders...)
-				restoreFounders := c.backUpFounders()
+				rollBackFounders := c.backUpFounders()
 				c.startNodes(added...)
 				time.Sleep(time.Minute) // The record of the later group gets a version that the restored one lacks.
 				for _, index := range drainedIndexes {
@@ -287,7 +312,8 @@ func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				require.Contains(c, added[0].getRecord().MetadataGroup.Voters, added[0].getID())
 				c.crashNodes(added...)
-				restoreFounders()
+				rollBackFounders()
+				c.restoreNodes(founders...)
 				c.startNodes(founders...)
 				stream := c.openStream(founders[0], founders[1])
 				for _, node := range added {
@@ -302,7 +328,7 @@ func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
 				}
 				c.requireProgress(founders...)
 				for _, node := range added {
-					require.ErrorIs(c, c.waitForExit(node), errUnlistedDirectory)
+					require.ErrorIs(c, c.waitForExit(node), errOtherIncarnation)
 				}
 			})
 		})

@@ -43,7 +43,7 @@ func TestVotersOutsideUnchangedSeedsMoveWithTheFounders(t *testing.T) {
 		c.addCopySeeds()
 		c.moveMetadataGroup()
 		time.Sleep(10 * time.Second)
-		c.startNodes(c.moveNodes(getCopySeeds(), nodes...)...)
+		c.startNodes(c.restoreElsewhere(nodes...)...)
 	})
 }
 
@@ -53,7 +53,7 @@ func TestMovedClusterStartsWithOneEmptyFounder(t *testing.T) {
 		runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
 			c.addCopySeeds()
 			clusterID := nodes[0].GetState().ClusterID
-			moved := c.moveNodes(getCopySeeds(), nodes...)
+			moved := c.restoreElsewhere(nodes...)
 			moved[emptyIndex].wipeDisk()
 			c.startNodes(moved...)
 			require.Equal(c, clusterID, moved[emptyIndex].GetState().ClusterID)

@@ -54,9 +54,6 @@ type discoverRequest struct {
 	Address            string
 	ClusterID, Version uint64
 	moveStatus
-	// Subject is the caller of identifyPeers, and WithheldVersion that of its record once it has found an earlier node.
-	Subject         model.NodeID `cbor:",omitempty"`
-	WithheldVersion uint64       `cbor:",omitempty"`
 	// CopyVersion is discoverResponse.CopyVersion of the caller.
 	CopyVersion uint64 `cbor:",omitempty"`
 }
@@ -67,18 +64,13 @@ type discoverResponse struct {
 	LatestFormat model.FormatVersion
 	// Record is nil if the node belongs to no cluster.
 	Record *clusterRecord
-	// InstanceID is read through getInstanceID.
-	InstanceID uint64
-	HasLeader  bool
+	// IncarnationID is read through getIncarnationID.
+	IncarnationID uint64 `cbor:"InstanceID"`
+	HasLeader     bool
 	moveStatus
-	// Seeds is set for a caller that waits to move or has no record, and Announcements for one with a record.
+	// Seeds is set for a caller that waits to move, and Announcements for one with a record.
 	Seeds         []string                      `cbor:",omitempty"`
 	Announcements map[model.NodeID]announcement `cbor:",omitempty"`
-	// Registration and IsWithholding are set for a request with a Subject. Registration is nil without a state.
-	Registration  *storedRegistration `cbor:",omitempty"`
-	IsWithholding bool                `cbor:",omitempty"`
-	// IsCheckCancelled is restoreCheck.isCancelled, for a request with a Subject.
-	IsCheckCancelled bool `cbor:",omitempty"`
 	// CopyVersion is the Version of the response to stateCopyMethod.
 	CopyVersion uint64 `cbor:",omitempty"`
 

@@ -2,18 +2,13 @@ package metadata
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"reflect"
 	"slices"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
-
-const recordFileName = "cluster"
 
 // clusterRecord is the part of the state with which a node finds and starts the metadata group. Every
 // node stores the newest that it has seen. It is immutable.
@@ -24,12 +19,17 @@ type clusterRecord struct {
 	MetadataGroup Group
 	// Members holds the nodes of MetadataGroup.
 	Members []*Member
+	// LogStart is State.getLogStart. It is zero, and Overrides is nil, if a node of format version 5 has built or
+	// forwarded the record.
+	LogStart  model.Time `cbor:",omitempty"`
+	Overrides *overrides `cbor:",omitempty"`
 	// Version4Expiry is only read, by migrateState.
 	Version4Expiry *Expiry `cbor:",omitempty"`
 }
 
 func newClusterRecord(state *State) *clusterRecord {
 	record := &clusterRecord{Version: state.Version, Configuration: state.getConfiguration()}
+	record.LogStart, record.Overrides = state.getLogStart(), state.getOverrides()
 	record.MetadataGroup = state.MetadataGroup
 	record.MetadataGroup.Leader = ""
 	for _, member := range state.lookUpMembers(state.MetadataGroup.listNodes()) {
@@ -52,42 +52,23 @@ func (r *clusterRecord) buildState() *State {
 
 func (r *clusterRecord) hasSameContent(other *clusterRecord) bool {
 	aligned := *other
-	aligned.Version = r.Version
-	return reflect.DeepEqual(r, &aligned)
+	aligned.Version, aligned.LogStart = r.Version, r.LogStart
+	return r.countReleasedTerms() == other.countReleasedTerms() && reflect.DeepEqual(r, &aligned)
 }
 
 // getRecord returns the record, or a zero record if this node belongs to no cluster.
 func (s *Service) getRecord() *clusterRecord { return cmp.Or(s.record.Load(), &clusterRecord{}) }
 
-func (s *Service) getRecordPath() string {
-	return s.config.Host.Disk.PathJoin(s.config.Directory, recordFileName)
-}
-
-// loadRecord returns the stored record, or nil if the data directory has no readable one.
-func (s *Service) loadRecord() (*clusterRecord, error) {
-	data, err := host.ReadFile(s.config.Host.Disk, s.getRecordPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+// replaceRecord stores a newer record. The previous one still identifies the cluster, so a failed
+// write is not fatal.
+func (s *Service) replaceRecord(record *clusterRecord) {
+	defer s.record.Store(record)
+	if record.hasSameContent(s.record.Load()) {
+		return
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", s.getRecordPath(), err)
+	if err := s.getDirectory().writeRecord(record, s.getIncarnationID()); err != nil {
+		s.config.Logger.Warn("cannot store the cluster record", "error", err)
 	}
-	record := &clusterRecord{}
-	if err := decodeFile(data, record); err != nil {
-		s.config.Logger.Error("the cluster record is damaged; it will be copied from a seed",
-			"path", s.getRecordPath(), "error", err)
-		s.hasDamagedRecord = true
-		return nil, nil
-	}
-	return record, nil
-}
-
-func (s *Service) saveRecord(record *clusterRecord) error {
-	data := encodeFile(record.Configuration.FormatVersion, record)
-	if err := host.WriteFile(s.config.Host.Disk, s.getRecordPath(), data); err != nil {
-		return fmt.Errorf("write %s: %w", s.getRecordPath(), err)
-	}
-	return nil
 }
 
 // checkRecord returns an error if this process may not be part of the cluster that record describes.

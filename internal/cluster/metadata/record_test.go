@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,22 +26,26 @@ func TestFlippedBitNeverChangesTheRecordOrTheLocation(t *testing.T) {
 				visit()
 			}
 		}
-		expected, err := node.loadRecord()
+		files := node.getDirectory()
+		expected, err := files.readRecord()
 		require.NoError(c, err)
 		require.NotNil(c, expected)
-		visitFlippedBits(node.getRecordPath(), func() {
-			if record, err := node.loadRecord(); record != nil || err != nil {
+		visitFlippedBits(recordPath, func() {
+			if record, err := files.readRecord(); !errors.Is(err, errDamagedFile) {
 				require.NoError(c, err)
 				require.Equal(c, expected, record)
 			}
 		})
 
-		require.NoError(c, node.loadLocation(expected))
-		locations := []location{node.startLocation, inferLocation(expected, node.getID())}
-		visitFlippedBits(node.getLocationPath(), func() {
-			node.startLocation = location{}
-			require.NoError(c, node.loadLocation(expected))
-			require.Contains(c, locations, node.startLocation)
-		})
+		readLocation := func() location {
+			stored, _, err := files.readLocation(expected, node.getID())
+			require.NoError(c, err)
+			return stored
+		}
+		original := readLocation()
+		require.NoError(c, host.WriteFile(disk, locationPath, nil))
+		locations := []location{original, readLocation()}
+		require.NoError(c, files.writeLocation(original))
+		visitFlippedBits(locationPath, func() { require.Contains(c, locations, readLocation()) })
 	})
 }

@@ -146,13 +146,7 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if s.getMoveStatus().IsWaiting {
 		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node", ErrRejected)
 	}
-	if err := s.checkNoLaterNode(); err != nil {
-		return err
-	}
 	if s.record.Load() != nil && !s.hasLeaderContact() {
-		if err := s.cancelRestoreChecks(ctx, nodes); err != nil {
-			return err
-		}
 		s.runDiscoveryRound(ctx) // It finds the members that have just moved.
 	}
 	moved, hasOnlyCopy := s.listAnnouncements(), s.GetState().Version == 0 && s.startCopy.Load() != nil

@@ -34,7 +34,7 @@ func TestTombstoneThatNamesARemovedNodeDoesNotBlockDeclareLost(t *testing.T) {
 func TestDeclareLostSucceedsOnAMovedNodeWithoutAReplica(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
-		moved := slices.Delete(c.moveNodes(getCopySeeds(), nodes...), 1, 2)
+		moved := slices.Delete(c.restoreElsewhere(nodes...), 1, 2)
 		// The operator's node gets the state before the voters have registered their new addresses.
 		for _, voter := range moved[:2] {
 			voter.server.SetLink(simhost.Link{Delay: 20 * time.Millisecond})

@@ -24,9 +24,9 @@ var (
 		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
 	ErrSuperseded = errors.New("another process has registered with this node's ID")
 
-	errUnlistedDirectory = errors.New("this node last joined after the backup from which the cluster was restored: " +
-		"if that restore is intended, empty its data directory to add it again")
-	errOutdatedGroup = errors.New("this node has followed a metadata group that was restored from old disks: restart it")
+	errUnlistedDirectory = errors.New("the cluster runs from disks that are older than this node's last join, so the " +
+		"node keeps its data directory: empty it to add the node again")
+	errOutdatedGroup = errors.New("this node has followed a metadata group that has restarted from old disks: restart it")
 )
 
 // Service is a node's membership in the cluster. It implements StreamCatalog.
@@ -48,6 +48,7 @@ type Service struct {
 	// removed is closed before Run returns ErrRemoved.
 	removed chan struct{}
 
+	phase atomic.Int32
 	// record is nil until the node belongs to a cluster.
 	record atomic.Pointer[clusterRecord]
 	// startCopy is the file stateCopyFileName as of the start, until this process replaces it, or nil.
@@ -59,7 +60,7 @@ type Service struct {
 	// adoptionMutex orders the first assignment of record with the answers to a creator.
 	adoptionMutex    sync.Mutex
 	preparationCount atomic.Uint64
-	// isBound is closed at that assignment, unless New has made it.
+	// isBound is closed at that assignment.
 	isBound chan struct{}
 	// isCreating is true while handleCreate runs.
 	isCreating atomic.Bool
@@ -67,16 +68,12 @@ type Service struct {
 	lastCallerAddress atomic.Pointer[string]
 	// startLocation is where the data directory had last joined when this process started.
 	startLocation location
-	// joinedLocation is the last location that this process has stored since it joined.
+	// joinedLocation is the location that this process has stored when it joined.
 	joinedLocation location
-	// isRecordWithheld is true until checkRestoredSeeds has passed.
-	isRecordWithheld atomic.Bool
-	restoreCheck     restoreCheck
-	// replacedIncarnation is added to location.ReplacedIncarnations at the join. It belongs to followLeader.
-	replacedIncarnation uint64
+	// replacedRunID is added to location.ReplacedRunIDs at the join. It belongs to followLeader.
+	replacedRunID uint64
 	// confirmedVersion belongs to checkUnlistedDirectory.
 	confirmedVersion uint64
-	moveState        atomic.Int32
 	announcements    announcementTable
 	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
 	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
@@ -128,19 +125,9 @@ func New(config Config) (*Service, error) {
 	}
 	s.announcements.entries = map[model.NodeID]announcement{}
 	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
-	record, err := s.loadRecord()
-	if record != nil {
-		if err = s.checkRecord(record); err == nil {
-			err = cmp.Or(s.checkSecondClusterStop(record), s.loadLocation(record))
-		} else if errors.Is(err, ErrRemoved) && s.loadLocation(record) == nil {
-			err = &RemovalError{Instance{s.startLocation.InstanceID, record.buildState()}, err.Error()}
-		}
-	}
-	if err != nil {
+	if err := s.loadDirectory(); err != nil {
 		return nil, err
 	}
-	s.record.Store(record)
-	s.isRecordWithheld.Store(record != nil)
 	s.loadStateCopy()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
@@ -162,14 +149,11 @@ func New(config Config) (*Service, error) {
 // Run joins the cluster and follows the metadata until ctx ends, then returns nil.
 // Config.Consensus and Config.Transport must run until it has returned.
 func (s *Service) Run(ctx context.Context) error {
-	err := s.discoverCluster(ctx)
+	err := s.runDiscovery(ctx)
 	if err == nil {
 		err = s.runMembership(ctx)
-		if isClosed(s.joined) && (errors.Is(err, errOutdatedGroup) || errors.Is(err, ErrSuperseded)) {
-			// The cluster may lack this process's registration, which must not stop the next start.
-			s.updateLocation(nil)
-		}
 	}
+	s.storeExitLocation(err)
 	if errors.Is(err, ErrRemoved) {
 		close(s.removed)
 	}
@@ -206,24 +190,6 @@ func (s *Service) runMembership(ctx context.Context) error {
 	})
 	s.group.RunWhileLeader(leaderContext, s.leadGroup)
 	return tasks.Wait()
-}
-
-func (s *Service) discoverCluster(ctx context.Context) error {
-	if s.record.Load() != nil {
-		if err := s.checkRestoredSeeds(ctx); err != nil {
-			return err
-		}
-		s.isRecordWithheld.Store(false)
-		if err := s.resolveMove(ctx); err != nil {
-			return err
-		}
-		return s.rediscoverCluster(ctx)
-	}
-	if err := s.findCluster(ctx); err != nil {
-		return err
-	}
-	s.declareMetadataGroup(s.record.Load(), nil)
-	return nil
 }
 
 // WaitUntilJoined returns nil once this process is a member. The View is valid from then on.

@@ -90,8 +90,8 @@ type State struct {
 	Evictions map[model.NodeID]*Eviction
 	// Terms identifies the history of this state, oldest first.
 	Terms []Term
-	// ColdStartTime is when a leader last continued from its disk before it had registered, as after a power loss or a
-	// restore of the metadata replicas.
+	// ColdStartTime is set only by a leader of format version 5, when it has continued from its disk after a stop of the
+	// metadata group. The nodes of that version then retain released logs.
 	ColdStartTime model.Time
 }
 
@@ -120,8 +120,8 @@ type Member struct {
 	LastStreamBeforeDrain model.StreamID `cbor:",omitempty"`
 	// IsLeaving is true for a drained node that must seal its streams. It is removed once they are copied.
 	IsLeaving bool `cbor:",omitempty"`
-	// ForkID is the instance ID of the last fork whose leader has had a heartbeat from Address, or zero.
-	ForkID uint64 `cbor:",omitempty"`
+	// IncarnationID is the incarnation in which Process has registered, or zero for the first.
+	IncarnationID uint64 `cbor:"ForkID,omitempty"`
 	// IsMoveWaiting is set only by GetLastKnownState, for a node that may not join from its new Address yet.
 	IsMoveWaiting bool `cbor:"-"`
 }

@@ -110,12 +110,8 @@ func (s *Service) replaceStateCopy(state *State) error {
 func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 	newest, record := &State{}, s.getRecord()
 	members := s.addDiscoveredPeers(record.buildState()).listMembers()
-	if address := s.restoreCheck.callerAddress.Load(); address != nil {
-		members = append(members, &Member{Address: *address}) // It may be the caller in substituteStateCopy.
-	}
 	for {
-		responses := slices.DeleteFunc(s.selectOwnCluster(callEach(ctx, members, peerCallTimeout, s.identifyMember)),
-			func(r *discoverResponse) bool { return r.getInstanceID() != s.config.Transport.GetClusterID() })
+		responses := selectIncarnation(callEach(ctx, members, peerCallTimeout, s.identifyMember), s.getIncarnationID())
 		if len(responses) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
@@ -136,16 +132,20 @@ func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 		}
 		members = append(s.locateMembers(newest).listMembers(), &s.config.Self)
 	}
+	newest = newest.clone()
 	record.restoreLaterSettings(newest)
 	return newest, nil
 }
 
-// restoreLaterSettings overwrites the limits and identity of state, and adds to its losses, if r is newer.
-// The record is stored at each change, so an earlier retention never returns. state must be a clone.
+// restoreLaterSettings overwrites the limits, identity and overrides of state, and adds to its losses, if r is
+// newer. The record is stored at each change, so an earlier retention never returns. state must be a clone.
 func (r *clusterRecord) restoreLaterSettings(state *State) {
 	later := r.Configuration
 	if state.Version != 0 && r.Version > state.Version {
 		state.Limits, state.Identity = later.Limits, later.Identity
+		if r.Overrides != nil {
+			state.setOverrides(r.Overrides)
+		}
 		for _, loss := range later.Losses {
 			state.addLossRange(loss)
 		}
@@ -192,7 +192,7 @@ func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []
 	if s.lacksMetadataReplica(ctx, stored, lost) {
 		stored.MetadataGroup.Voters = nil // forceGroup then needs every member, any of which may have a newer copy.
 	}
-	// The restarted members know only the lost nodes. This call makes them ask this node, and end checkRestoredSeeds.
+	// The restarted members know only the lost nodes. This call makes them ask this node.
 	request := s.buildDiscoverRequest(s.getRecord())
 	callEach(ctx, s.locateMembers(stored).listMembers(), peerCallTimeout,
 		func(ctx context.Context, member *Member) (*discoverResponse, error) {

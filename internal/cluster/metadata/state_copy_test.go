@@ -12,7 +12,6 @@ import (
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
-	"flowdedup/test/knownissues"
 )
 
 // runLostMetadataTest calls test with a running cluster whose metadata replicas are on the nodes in lost.
@@ -92,11 +91,7 @@ func TestStaleCopyKeepsALaterDrain(t *testing.T) {
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
 			return survivors[0].SetDraining(c.newContext(), "node5", true)
 		})
-		var failure error
-		if !state.Members["node5"].IsDraining {
-			failure = errors.New("node5 is not draining after the recovery")
-		}
-		knownissues.ExpectFailure(c, failure)
+		require.True(c, state.Members["node5"].IsDraining)
 	})
 }
 
@@ -106,11 +101,21 @@ func TestStaleCopyKeepsALaterServiceLimit(t *testing.T) {
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
 			return survivors[0].SetServiceLimit(c.newContext(), ServiceLimitChange{Service: "batch", Mode: quota.Fixed})
 		})
-		var failure error
-		if !state.ServiceLimits["batch"].IsActive() {
-			failure = errors.New(`the service "batch" has no limit after the recovery`)
+		require.True(c, state.ServiceLimits["batch"].IsActive())
+	})
+}
+
+func TestStaleCopyKeepsTheEndOfADrainAndOfAServiceLimit(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		setOverrides := func(isDraining bool, mode quota.Mode) error {
+			return errors.Join(survivors[0].SetDraining(c.newContext(), "node5", isDraining),
+				survivors[0].SetServiceLimit(c.newContext(), ServiceLimitChange{Service: "batch", Mode: mode}))
 		}
-		knownissues.ExpectFailure(c, failure)
+		require.NoError(c, setOverrides(true, quota.Fixed))
+		time.Sleep(10 * time.Second)
+		state := c.recoverFromStaleCopy(survivors, lost, func() error { return setOverrides(false, quota.Automatic) })
+		require.Equal(c, &overrides{}, state.getOverrides())
 	})
 }
 

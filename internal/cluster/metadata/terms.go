@@ -13,6 +13,9 @@ import (
 // maxTermCount bounds State.Terms.
 const maxTermCount = 64
 
+// noDivergence is the LastStreamID of findCommonEnd if no term shows a divergence.
+const noDivergence = math.MaxUint32
+
 // Term describes the state from which a leader or a forced recovery has continued.
 type Term struct {
 	_            struct{} `cbor:",toarray"`
@@ -32,22 +35,10 @@ func (s *State) startTerm(id uint64, isRecovery bool) {
 	s.Terms = s.Terms[max(0, len(s.Terms)-maxTermCount):]
 }
 
-// hasPreviousProcess reports whether s lists another process of the node of process.
-func (s *State) hasPreviousProcess(process model.Process) bool {
-	member := s.Members[process.Node]
-	return member != nil && member.Process != process
-}
-
-func (c *controller) recordColdStart(state *State) {
-	if c.isColdStart {
-		state.ColdStartTime, c.isColdStart = state.Time, false
-	}
-}
-
 // findCommonEnd returns the first term of own or cluster that the other lacks. Both histories have the streams up to
-// its LastStreamID, which is the maximum if no term shows a divergence.
+// its LastStreamID.
 func findCommonEnd(own, cluster []Term) Term {
-	end := Term{LastStreamID: math.MaxUint32}
+	end := Term{LastStreamID: noDivergence}
 	for ownIndex, term := range slices.Backward(own) {
 		clusterIndex := slices.Index(cluster, term)
 		if clusterIndex < 0 {

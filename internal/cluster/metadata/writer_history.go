@@ -13,9 +13,10 @@ const maxFinishedStreamCount = 128
 // WriterHistory lists the streams that the processes of one data directory have written, and the terms in which they
 // did. Unlike processHistory, it outlasts the process and the logs.
 type WriterHistory struct {
-	ClusterID, InstanceID uint64
-	EpochLength           time.Duration
-	Terms                 []Term
+	ClusterID     uint64
+	IncarnationID uint64 `cbor:"InstanceID"`
+	EpochLength   time.Duration
+	Terms         []Term
 	// Streams is in the order of addition.
 	Streams []*WrittenStream
 }
@@ -48,20 +49,20 @@ func (h *WriterHistory) FindStream(id model.StreamID) *WrittenStream {
 	return nil
 }
 
-// RecordState adds the terms of cluster and the streams of writer, and reports whether h has changed.
-func (h *WriterHistory) RecordState(cluster Instance, writer model.Process) (isChanged bool) {
+// RecordState adds the terms of cluster and the streams of writer's directory, and reports whether h has changed.
+func (h *WriterHistory) RecordState(cluster Incarnation, writer model.Process) (isChanged bool) {
 	state := cluster.State
 	if !state.IsRegistered(writer) || len(state.Terms) == 0 {
 		return false
 	}
-	isChanged = h.InstanceID != cluster.ID || !slices.Equal(h.Terms, state.Terms)
-	if h.InstanceID != cluster.ID {
-		h.Streams = nil // Each instance assigns its own stream IDs.
+	isChanged = h.IncarnationID != cluster.ID || !slices.Equal(h.Terms, state.Terms)
+	if h.IncarnationID != cluster.ID {
+		h.Streams = nil // Each incarnation assigns its own stream IDs.
 	}
-	h.ClusterID, h.InstanceID, h.Terms = state.ClusterID, cluster.ID, state.Terms
+	h.ClusterID, h.IncarnationID, h.Terms = state.ClusterID, cluster.ID, state.Terms
 	h.EpochLength = state.Settings.EpochLength
 	for id, stream := range state.Streams {
-		if stream.Writer == writer && h.FindStream(id) == nil {
+		if stream.Writer.Node == writer.Node && stream.Writer.StoreID == writer.StoreID && h.FindStream(id) == nil {
 			holders := [2]Replica{{writer.Node, writer.StoreID}, {stream.Follower.Node, stream.Follower.StoreID}}
 			h.Streams = append(h.Streams, &WrittenStream{ID: id, Holders: holders, FirstEpoch: stream.FirstEpoch})
 			isChanged = true
@@ -80,7 +81,7 @@ func (h *WriterHistory) RecordState(cluster Instance, writer model.Process) (isC
 
 // FindExclusion returns the streams of h that cluster lacks, or nil. logEnds has the epoch after each stream's last
 // remaining log. Exclusion.Arrivals is empty if none of the streams has had a request.
-func (h *WriterHistory) FindExclusion(cluster Instance, logEnds map[model.StreamID]model.Epoch) *Exclusion {
+func (h *WriterHistory) FindExclusion(cluster Incarnation, logEnds map[model.StreamID]model.Epoch) *Exclusion {
 	state := cluster.State
 	if len(h.Streams) == 0 {
 		return nil
@@ -90,7 +91,7 @@ func (h *WriterHistory) FindExclusion(cluster Instance, logEnds map[model.Stream
 			return true
 		})
 	}
-	if h.InstanceID != cluster.ID {
+	if h.IncarnationID != cluster.ID {
 		return nil // The requests of a drill do not belong to the original cluster.
 	}
 	commonEnd := findCommonEnd(h.Terms, state.Terms)
@@ -116,7 +117,7 @@ func (h *WriterHistory) FindExclusion(cluster Instance, logEnds map[model.Stream
 
 // buildExclusion returns the requests from start on of the streams that isMissing selects, or nil if it selects none.
 func (h *WriterHistory) buildExclusion(
-	cluster Instance, logEnds map[model.StreamID]model.Epoch, start model.Time,
+	cluster Incarnation, logEnds map[model.StreamID]model.Epoch, start model.Time,
 	isMissing func(stream *WrittenStream, end model.Time) bool,
 ) *Exclusion {
 	exclusion, settings := cluster.newExclusion(), model.Settings{EpochLength: h.EpochLength}

@@ -41,7 +41,7 @@ func (f *historyFixture) writeStream(state *State) model.StreamID {
 	writer := state.Members["node0"].Process
 	stream, err := state.openStream(writer, state.Members["node1"].Process)
 	require.NoError(f, err)
-	require.True(f, f.RecordState(Instance{1, state}, writer))
+	require.True(f, f.RecordState(Incarnation{1, state}, writer))
 	f.logEnds[stream.ID] = state.Settings.GetEpoch(state.Time) + 1
 	return stream.ID
 }
@@ -54,7 +54,7 @@ func TestOldDiskHasNoExclusion(t *testing.T) {
 		cluster.deleteMember("node0")
 		cluster.deleteMember("node1")
 		cluster.startTerm(99, true)
-		require.Nil(t, f.FindExclusion(Instance{1, cluster}, f.logEnds), termCount)
+		require.Nil(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds), termCount)
 	}
 }
 
@@ -66,14 +66,14 @@ func TestStreamsAfterTheCommonTermsAreExcluded(t *testing.T) {
 		id := f.writeStream(own)
 		history, err := DecodeWriterHistory(f.EncodeFile())
 		require.NoError(t, err)
-		exclusion := history.FindExclusion(Instance{1, cluster}, f.logEnds)
+		exclusion := history.FindExclusion(Incarnation{1, cluster}, f.logEnds)
 		require.NotNil(t, exclusion, termCounts)
 		require.Contains(t, exclusion.Streams, id, termCounts)
 		require.True(t, exclusion.Arrivals.Contains(own.Time), termCounts)
 		if termCounts[0] < maxTermCount {
 			require.Len(t, exclusion.Streams, 1, termCounts)
 		}
-		require.Nil(t, history.FindExclusion(Instance{2, cluster}, f.logEnds), "a cluster of copies")
+		require.Nil(t, history.FindExclusion(Incarnation{2, cluster}, f.logEnds), "a cluster of copies")
 	}
 }
 
@@ -88,15 +88,15 @@ func TestReleasedRequestsOfDroppedEntriesAreMarked(t *testing.T) {
 		f.writeStream(own)
 	}
 	require.Len(t, f.Streams, maxFinishedStreamCount)
-	require.True(t, f.FindExclusion(Instance{1, f.state}, nil).Arrivals.Contains(arrival))
+	require.True(t, f.FindExclusion(Incarnation{1, f.state}, nil).Arrivals.Contains(arrival))
 }
 
 func TestRequestsBetweenDeclareLostAndTheEndOfTheLeaseAreExcluded(t *testing.T) {
 	f := newHistoryFixture(t)
 	cluster := f.state.clone()
 	require.NoError(t, cluster.declareLost([]model.NodeID{"node0", "node1"}))
-	require.Nil(t, f.FindExclusion(Instance{1, cluster}, f.logEnds))
+	require.Nil(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds))
 	arrival := cluster.Time.Add(5 * time.Second)
 	f.logEnds[1] = cluster.Settings.GetEpoch(arrival) + 1
-	require.True(t, f.FindExclusion(Instance{1, cluster}, f.logEnds).Arrivals.Contains(arrival))
+	require.True(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds).Arrivals.Contains(arrival))
 }

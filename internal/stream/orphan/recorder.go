@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,34 +26,37 @@ type RecorderConfig struct {
 	Logger                                        *slog.Logger
 }
 
-// Recorder keeps what a node needs if its history turns out not to be the cluster's: the metadata.WriterHistory and,
-// while shouldRetainLogs is true, the logs that the node has written and released.
+// Recorder stores the metadata.WriterHistory, which a node needs if its history turns out not to be the cluster's.
 type Recorder struct {
 	RecorderConfig
-	retainedBytes atomic.Int64
 	// lock protects the remaining fields, and is held during disk operations.
-	lock     *semaphore.Weighted
-	history  metadata.WriterHistory
-	isDirty  bool
-	retained *retainedLogs
+	lock    *semaphore.Weighted
+	history metadata.WriterHistory
+	isDirty bool
 }
 
 // OpenRecorder reads what earlier processes have recorded.
 func OpenRecorder(config RecorderConfig) *Recorder {
 	r := &Recorder{RecorderConfig: config, lock: semaphore.NewWeighted(1)}
-	data, err := host.ReadFile(r.Orphans.Disk, r.HistoryPath)
-	if err == nil {
-		r.history, err = metadata.DecodeWriterHistory(data)
+	for _, path := range r.listHistoryPaths() {
+		data, err := host.ReadFile(r.Orphans.Disk, path)
+		if err == nil {
+			r.history, err = metadata.DecodeWriterHistory(data)
+		}
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			r.Logger.Error("cannot read the streams of earlier processes", "path", path, "error", err)
+			r.isDirty = true
+		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		r.Logger.Error("cannot read the streams of earlier processes", "path", r.HistoryPath, "error", err)
-	}
-	r.retained = &retainedLogs{disk: r.Orphans.Disk, path: r.RetainDirectory}
-	if err := r.retained.loadFiles(); err != nil {
-		r.Logger.Error("cannot list the retained logs", "path", r.RetainDirectory, "error", err)
-	}
-	r.updateRetainedBytes()
 	return r
+}
+
+// listHistoryPaths returns two paths, because no other node has this information.
+func (r *Recorder) listHistoryPaths() []string {
+	return []string{r.HistoryPath, r.HistoryPath + "-copy"}
 }
 
 // updateHistory calls change, and stores the history if that returns true or an earlier write has failed. A failed
@@ -71,37 +73,23 @@ func (r *Recorder) updateHistory(ctx context.Context, change func() bool) error 
 		}
 		r.isDirty = err != nil
 	}
-	r.updateRetainedBytes()
 	return nil
 }
 
-func (r *Recorder) updateRetainedBytes() {
-	if r.retained.store != nil {
-		r.retainedBytes.Store(r.retained.store.GetStoredBytes())
-	}
-}
-
-// GetRetainedBytes returns the size of the retained logs without blocking on the disk.
-func (r *Recorder) GetRetainedBytes() int64 { return r.retainedBytes.Load() }
-
 func (r *Recorder) saveHistory() error {
-	return host.WriteFile(r.Orphans.Disk, r.HistoryPath, r.history.EncodeFile())
+	data := r.history.EncodeFile()
+	for _, path := range r.listHistoryPaths() {
+		if err := host.WriteFile(r.Orphans.Disk, path, data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// Run records new terms and deletes retained logs until ctx ends. getFreeBytes receives the size of those logs, and
-// returns the disk space that would be spare without them.
-func (r *Recorder) Run(ctx context.Context, service *metadata.Service, getFreeBytes func(int64) int64) (err error) {
+// Run records new terms until ctx ends.
+func (r *Recorder) Run(ctx context.Context, service *metadata.Service) (err error) {
 	for err == nil && host.Sleep(ctx, recordInterval) == nil {
-		err = r.updateHistory(ctx, func() bool {
-			cluster := service.GetInstance()
-			if cluster.State.IsRegistered(r.Process) {
-				freeInodeCount := host.GetFreeInodeCount(r.Orphans.Disk, r.RetainDirectory)
-				if err := r.retained.deleteExcess(cluster.State, getFreeBytes, freeInodeCount); err != nil {
-					r.Logger.Warn("cannot delete a retained log", "error", err)
-				}
-			}
-			return r.history.RecordState(cluster, r.Process)
-		})
+		err = r.updateHistory(ctx, func() bool { return r.history.RecordState(service.GetIncarnation(), r.Process) })
 	}
 	return err
 }
@@ -119,19 +107,15 @@ func (c Catalog) OpenStream(ctx context.Context, follower model.Process) (*metad
 		return nil, err
 	}
 	r := c.Recorder
-	return stream, r.updateHistory(ctx, func() bool { return r.history.RecordState(c.GetInstance(), r.Process) })
+	return stream, r.updateHistory(ctx, func() bool { return r.history.RecordState(c.GetIncarnation(), r.Process) })
 }
 
 // ReleaseLog implements stream.Config.ReleaseLog.
 func (c Catalog) ReleaseLog(store *epochlog.Store, file epochlog.File) error {
-	r, state, isRetained := c.Recorder, c.GetState(), false
+	r := c.Recorder
 	err := r.updateHistory(context.Background(), func() bool {
 		stream := r.history.FindStream(file.Stream)
-		if stream == nil || store.GetFileSize(file) == 0 {
-			return false
-		}
-		isRetained = shouldRetainLogs(state) && r.retained.addFile(store, file) == nil
-		if file.Epoch < stream.ReleasedBefore {
+		if stream == nil || store.GetFileSize(file) == 0 || file.Epoch < stream.ReleasedBefore {
 			return false
 		}
 		// One write covers all logs that exist now.
@@ -141,7 +125,7 @@ func (c Catalog) ReleaseLog(store *epochlog.Store, file epochlog.File) error {
 		}
 		return true
 	})
-	if err != nil || isRetained {
+	if err != nil {
 		return err
 	}
 	return store.RemoveFile(file)
@@ -166,7 +150,7 @@ func findLogEnds(stores ...*epochlog.Store) (map[model.StreamID]model.Epoch, err
 
 // CollectLogs moves the logs that cluster lacks to r.Orphans, with those of processExclusion unless that is nil. It
 // reports whether cluster lacks any stream. Neither r nor the stream directory may be in use.
-func (r *Recorder) CollectLogs(cluster metadata.Instance, processExclusion *metadata.Exclusion) (bool, error) {
+func (r *Recorder) CollectLogs(cluster metadata.Incarnation, processExclusion *metadata.Exclusion) (bool, error) {
 	if len(r.history.Streams) == 0 && processExclusion == nil {
 		return false, nil
 	}
@@ -175,8 +159,11 @@ func (r *Recorder) CollectLogs(cluster metadata.Instance, processExclusion *meta
 		return false, err
 	}
 	sources := []*epochlog.Store{streams}
-	if r.retained.store != nil {
-		sources = append(sources, r.retained.store)
+	retained, err := r.openRetainedLogs()
+	if err != nil {
+		r.Logger.Error("cannot list the retained logs", "path", r.RetainDirectory, "error", err)
+	} else if retained != nil {
+		sources = append(sources, retained)
 	}
 	logEnds, err := findLogEnds(sources...)
 	if err == nil && processExclusion != nil {
@@ -186,7 +173,7 @@ func (r *Recorder) CollectLogs(cluster metadata.Instance, processExclusion *meta
 	if err != nil || exclusion == nil {
 		return processExclusion != nil, err
 	}
-	if err := errors.Join(r.Orphans.AddLogs(sources, *exclusion), r.retained.loadFiles()); err != nil {
+	if err := r.Orphans.AddLogs(sources, *exclusion); err != nil {
 		return true, err
 	}
 	// The cluster can use the same IDs for other streams.

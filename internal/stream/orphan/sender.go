@@ -1,6 +1,7 @@
 package orphan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -29,11 +30,16 @@ type sender struct {
 	batch     []byte
 }
 
+// Member is a node that has joined. It resends to itself first, and only within its own incarnation, which may have
+// been restored from a backup with pending logs.
+type Member struct {
+	Peer          transport.Peer
+	IncarnationID uint64
+}
+
 // ResendLogs marks the buckets that lack the requests of d, resends the requests, and deletes each log that the cluster
-// has acknowledged. It tries preferredPeers before those of the exclusion. After an error, it can be repeated.
-func (d Directory) ResendLogs(
-	ctx context.Context, network host.Network, logger *slog.Logger, preferredPeers ...transport.Peer,
-) error {
+// has acknowledged. member is nil unless this node has joined. After an error, it can be repeated.
+func (d Directory) ResendLogs(ctx context.Context, network host.Network, logger *slog.Logger, member *Member) error {
 	exclusion, err := d.loadExclusion()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -49,13 +55,18 @@ func (d Directory) ResendLogs(
 		return err
 	}
 	logger.Warn("resending acknowledged requests that the cluster lacks", "log_count", len(files))
-	s := &sender{transport: transport.New(network, logger), peers: slices.Concat(preferredPeers, exclusion.Peers)}
+	if member != nil {
+		exclusion.IncarnationID, exclusion.Peers = member.IncarnationID, slices.Insert(exclusion.Peers, 0, member.Peer)
+	}
+	s := &sender{transport: transport.New(network, logger), peers: exclusion.Peers}
 	defer s.transport.Close()
-	s.transport.SetClusterID(exclusion.InstanceID)
+	s.transport.SetClusterID(exclusion.IncarnationID)
 	if err := s.sendRequest(ctx, &resendRequest{Loss: &exclusion.Arrivals}); err != nil {
 		return err
 	}
-	slices.SortFunc(files, compareFiles)
+	slices.SortFunc(files, func(a, b epochlog.File) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Stream, b.Stream))
+	})
 	for _, file := range files {
 		if err := s.sendLog(ctx, store, file); err != nil {
 			return err

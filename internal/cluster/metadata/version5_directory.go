@@ -1,12 +1,6 @@
 package metadata
 
-import (
-	"errors"
-	"fmt"
-	"io/fs"
-
-	"flowdedup/internal/platform/host"
-)
+import "fmt"
 
 // A release of format version 5 created a second cluster if all founders were emptied and cut off. Once the first
 // cluster reached them, they stored stopFileName and exited. Such a directory stays stopped after an upgrade.
@@ -21,26 +15,30 @@ type secondClusterStop struct {
 }
 
 // checkSecondClusterStop returns a *RemovalError if the directory was stopped in the cluster of record.
-func (s *Service) checkSecondClusterStop(record *clusterRecord) error {
-	path := s.config.Host.Disk.PathJoin(s.config.Directory, stopFileName)
-	data, err := host.ReadFile(s.config.Host.Disk, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var stop secondClusterStop
-	if err == nil {
-		err = decodeFile(data, &stop)
-	}
+func (d directory) checkSecondClusterStop(record *clusterRecord) error {
+	stop, err := readStoredValue[secondClusterStop](d, stopFileName)
 	if err != nil {
-		return fmt.Errorf("this node was stopped in a second cluster: read %s: %w", path, err)
+		return fmt.Errorf("this node was stopped in a second cluster: %w", err)
 	}
-	if stop.SecondClusterID != record.Configuration.ClusterID {
+	if stop == nil || stop.SecondClusterID != record.Configuration.ClusterID {
 		return nil
 	}
 	return &RemovalError{
-		Cluster: Instance{stop.IncarnationID, stop.Record.buildState()},
+		Cluster: Incarnation{stop.IncarnationID, stop.Record.buildState()},
 		reason: fmt.Sprintf("this node has founded a second cluster while the older one at %v listed it as a member: "+
 			"empty its data directory to rejoin that, or stop the older cluster and delete the file %q to keep this one",
 			listAddresses(stop.Record.Members), stopFileName),
 	}
+}
+
+// forkFileName is the second copy of the location in a cluster of copies that such a release has run.
+const forkFileName = "fork"
+
+// readForkLocation returns nil if record names the incarnation itself, or if there is no intact copy.
+func (d directory) readForkLocation(record *storedRecord) *location {
+	if record.IncarnationID != 0 {
+		return nil
+	}
+	stored, _ := readStoredValue[location](d, forkFileName)
+	return stored
 }

@@ -1,0 +1,50 @@
+package metadata
+
+import (
+	"maps"
+	"slices"
+
+	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/model"
+)
+
+// overrides holds the operators' drains and service limits. It is part of the cluster record, which every node stores
+// at each change, so that a recovery from an older state keeps them.
+type overrides struct {
+	// Both lists are in ascending order of name.
+	DrainingNodes []model.NodeID       `cbor:",omitempty"`
+	ServiceLimits []ServiceLimitChange `cbor:",omitempty"`
+}
+
+func (s *State) getOverrides() *overrides {
+	current := &overrides{}
+	for _, member := range s.listMembers() {
+		if member.IsDraining {
+			current.DrainingNodes = append(current.DrainingNodes, member.Process.Node)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.ServiceLimits)) {
+		if limit := s.ServiceLimits[name]; limit.Mode != quota.Automatic {
+			current.ServiceLimits = append(current.ServiceLimits, ServiceLimitChange{name, limit.Mode, limit.SpansPerSecond})
+		}
+	}
+	return current
+}
+
+// setOverrides replaces those of s, which must be a clone.
+func (s *State) setOverrides(later *overrides) {
+	for node := range s.Members {
+		s.markDraining(node, slices.Contains(later.DrainingNodes, node))
+	}
+	earlier := s.getOverrides()
+	for _, limit := range earlier.ServiceLimits {
+		if !slices.Contains(later.ServiceLimits, limit) {
+			delete(s.ServiceLimits, limit.Service)
+		}
+	}
+	for _, limit := range later.ServiceLimits {
+		if !slices.Contains(earlier.ServiceLimits, limit) {
+			_ = s.setServiceLimit(&limit) // It has accepted the same number of limits before.
+		}
+	}
+}
