@@ -17,16 +17,15 @@ import (
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
-	"flowdedup/internal/testkit/loadgen"
-	"flowdedup/internal/testkit/verify"
 	"flowdedup/test/harness"
 )
 
 // upgrade is a cluster under load whose nodes change between a release and this build.
 type upgrade struct {
 	*harness.Cluster
-	t    *testing.T
-	load *harness.Load
+	t       *testing.T
+	load    *harness.Load
+	backend *exportBackend
 	// checkedBuckets holds the start of each bucket that checkNewBucket has read.
 	checkedBuckets []time.Time
 }
@@ -34,11 +33,8 @@ type upgrade struct {
 func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	t.Parallel()
 	release := harness.PreviousRelease
-	oldBinary, newBinary := release.BuildBinary(t), harness.GetBinary(t)
-	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: oldBinary, IsCPUIntensive: true})}
-	u.load = u.StartLoad(func(config *loadgen.Config, _ *verify.Config) {
-		config.Compression, config.BatchLinkFraction = "gzip", 0.1
-	})
+	u := startUpgrade(t, release)
+	oldBinary, newBinary := u.Nodes[0].Argv[0], harness.GetBinary(t)
 	u.checkNewBucket()
 
 	// The first node is the preferred metadata leader, so both builds lead a mixed cluster.
@@ -50,6 +46,7 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	u.Nodes[1].Kill()
 	u.WaitUntilSealed(u.load.WaitForAcknowledgements(u.Nodes[0], u.Nodes[2]))
 	u.replaceBinary(u.Nodes[1], oldBinary)
+	u.checkNewBucket()
 
 	u.replaceBinary(u.Nodes[0], newBinary)
 	u.replaceBinary(u.Nodes[1], newBinary)
@@ -59,6 +56,7 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	u.requireFormatVersion(release.FormatVersion)
 	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 6: node-2.")
 
+	expected := u.readCheckedRecords()
 	u.replaceBinary(u.Nodes[2], newBinary)
 	u.requireFormatVersion(model.LatestFormatVersion)
 	u.checkNewBucket()
@@ -66,6 +64,8 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	for _, start := range u.checkedBuckets {
 		u.checkReads(start)
 	}
+	u.requireRecords(expected)
+	u.requireExportOfEveryStoredTrace()
 	for _, node := range u.Nodes {
 		log, err := os.ReadFile(node.LogFile)
 		require.NoError(t, err)

@@ -45,6 +45,7 @@ func (h *Handler) serveStatus(request *http.Request, output *responseStream) err
 		if shortage := h.config.GetDiskShortage(); shortage != "" {
 			addDiskShortage(status, h.config.Node, shortage)
 		}
+		diagnosePendingMigration(status, state)
 		diagnoseWithoutQuorum(status, state, <-hasLeader)
 		diagnoseBlockedGroups(status, <-blockedGroups)
 		return output.appendJSON(status)

@@ -10,17 +10,11 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// A process announces the latest format version that it reads in each heartbeat, and not in its Member: a leader of
-// an earlier release would drop the field. Every metadata value starts with the cluster's format version, so a build
-// that does not read that version can neither join nor lead.
+// A process announces the latest format version that it reads in each heartbeat. Every metadata value starts with the
+// cluster's format version, so a build that does not read that version can neither join nor lead.
 
 // AllowsFormat reports whether every member reads version, now and from now on.
 func (s *State) AllowsFormat(version model.FormatVersion) bool { return s.FormatVersion >= version }
-
-// HasSkippedVersion4 reports whether the cluster went from format version 3 directly to 5.
-func (s *State) HasSkippedVersion4() bool {
-	return s.Version4From != 0 && s.Version4From == s.Version5From
-}
 
 // RequireFormat returns an error that names feature unless the cluster allows version.
 func (s *State) RequireFormat(version model.FormatVersion, feature string) error {

@@ -101,7 +101,7 @@ func (s *Service) leaveUnboundPhase(record *clusterRecord) {
 	} else {
 		s.enterPhase(phaseAdmitted)
 	}
-	s.record.Store(record)
+	s.setRecord(record)
 	close(s.isBound)
 }
 

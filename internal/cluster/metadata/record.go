@@ -59,10 +59,15 @@ func (r *clusterRecord) hasSameContent(other *clusterRecord) bool {
 // getRecord returns the record, or a zero record if this node belongs to no cluster.
 func (s *Service) getRecord() *clusterRecord { return cmp.Or(s.record.Load(), &clusterRecord{}) }
 
+func (s *Service) setRecord(record *clusterRecord) {
+	s.excludeEarlierReleases(resolveFormat(record.Configuration.FormatVersion))
+	s.record.Store(record)
+}
+
 // replaceRecord stores a newer record. The previous one still identifies the cluster, so a failed
 // write is not fatal.
 func (s *Service) replaceRecord(record *clusterRecord) {
-	defer s.record.Store(record)
+	defer s.setRecord(record)
 	if record.hasSameContent(s.record.Load()) {
 		return
 	}

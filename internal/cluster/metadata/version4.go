@@ -9,6 +9,16 @@ import (
 // A node reads the metadata of format versions 3 and 4, but never runs at them: a leader migrates such a state before
 // it answers a heartbeat, and a node starts its pipeline only with a state that a heartbeat has returned.
 
+// excludeEarlierReleases takes the format version of the node's clusterRecord. A cluster that has restarted elects no
+// leader until every member that was up has answered, so the migration waits until the last earlier release is gone.
+func (s *Service) excludeEarlierReleases(version model.FormatVersion) {
+	s.config.Transport.SetFormatVersion(version)
+	if version < model.FormatVersion5 {
+		s.config.Logger.Warn("the cluster needs a migration, and this node refuses peers of earlier releases: "+
+			"stop every node, then start each with this release", "format_version", version)
+	}
+}
+
 // migrateState raises a committed state of format version 3 or 4 to the latest version, in one entry. That is a
 // snapshot, because replicas of different releases can have dropped different fields.
 func (s *Service) migrateState(ctx context.Context) error {
@@ -37,6 +47,11 @@ func (s *State) buildMigratedState(record *clusterRecord) *State {
 	from := s.GetFinalRefusalsEnd()
 	next.addRefusal(s, model.TimeRange{From: from, To: max(s.Time, from) + 1})
 	return next
+}
+
+// HasSkippedVersion4 reports whether the cluster went from format version 3 directly to 5.
+func (s *State) HasSkippedVersion4() bool {
+	return s.Version4From != 0 && s.Version4From == s.Version5From
 }
 
 // encodeStoredSnapshot is encodeSnapshot for the row that every replica derives itself. Before format version 5 that

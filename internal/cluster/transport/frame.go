@@ -20,7 +20,7 @@ import (
 //	version (1) | status (1) | method ID (4) | call ID (8) | cluster ID (8) |
 //	timeout in milliseconds, 0 for none (4) | body size (4) | attachment size (4)
 const (
-	protocolVersion = 3
+	protocolVersion = 4
 	frameHeaderSize = 34
 	readBufferSize  = 1024
 	// bulkChunkSize is the most that a connection of BulkLane transfers without yielding to commits.
@@ -39,6 +39,8 @@ const (
 )
 
 type frame struct {
+	// version is zero in a request until it is sent. A response has that of its request.
+	version    byte
 	status     byte
 	method     uint32
 	callID     uint64
@@ -122,10 +124,12 @@ func (c *frameConn) readFrame() (*frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if header[0] != protocolVersion {
-		return nil, fmt.Errorf("%w %d: this build supports version %d", errProtocolVersion, header[0], protocolVersion)
+	if header[0] < earlierProtocolVersion || header[0] > protocolVersion {
+		return nil, fmt.Errorf("%w %d: this build supports versions %d to %d",
+			errProtocolVersion, header[0], earlierProtocolVersion, protocolVersion)
 	}
 	incoming := &frame{
+		version:   header[0],
 		status:    header[1],
 		method:    binary.LittleEndian.Uint32(header[2:]),
 		callID:    binary.LittleEndian.Uint64(header[6:]),
@@ -165,7 +169,7 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 	if err := checkMessageSize(len(outgoing.body) + attachmentSize); err != nil {
 		return err
 	}
-	header := append(make([]byte, 0, frameHeaderSize), protocolVersion, outgoing.status)
+	header := append(make([]byte, 0, frameHeaderSize), outgoing.version, outgoing.status)
 	header = binary.LittleEndian.AppendUint32(header, outgoing.method)
 	header = binary.LittleEndian.AppendUint64(header, outgoing.callID)
 	header = binary.LittleEndian.AppendUint64(header, outgoing.clusterID)

@@ -31,7 +31,8 @@ func TestChunkedFrameArrivesWhole(t *testing.T) {
 		_, _ = random.Read(parts[len(parts)-1])
 	}
 	result := make(chan error, 1)
-	go func() { result <- sender.writeFrame(t.Context(), &frame{attachment: Attachment{Parts: parts}}) }()
+	outgoing := &frame{version: protocolVersion, attachment: Attachment{Parts: parts}}
+	go func() { result <- sender.writeFrame(t.Context(), outgoing) }()
 	received, err := receiver.readFrame()
 	require.NoError(t, err)
 	require.NoError(t, <-result)

@@ -90,7 +90,7 @@ func (t *Transport) serveConnection(accepted net.Conn, afterRead func()) {
 		}
 		calls.Go(func() {
 			callstack.Grow()
-			t.sendResponse(ctx, conn, request.callID, t.answerRequest(handlerContext, request))
+			t.sendResponse(ctx, conn, request, t.answerRequest(handlerContext, request))
 			if isCancellable {
 				cancellable.cancelCall(request.callID)
 			}
@@ -112,8 +112,8 @@ func (t *Transport) answerRequest(ctx context.Context, request *frame) *frame {
 	return response
 }
 
-func (t *Transport) sendResponse(ctx context.Context, conn *frameConn, callID uint64, response *frame) {
-	response.callID = callID
+func (t *Transport) sendResponse(ctx context.Context, conn *frameConn, request, response *frame) {
+	response.version, response.callID = request.version, request.callID
 	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
 	defer cancel()
 	if err := t.sendFrame(ctx, conn, response); err != nil {
@@ -128,7 +128,7 @@ func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, err
 	if own := t.clusterID.Load(); own != 0 && request.clusterID != 0 && own != request.clusterID {
 		return nil, fmt.Errorf("%s %016x, this node to cluster %016x", clusterMismatchText, request.clusterID, own)
 	}
-	if err := cmp.Or(t.checkAddressee(request), t.checkCaller(ctx, request.method)); err != nil {
+	if err := cmp.Or(t.checkRelease(request), t.checkAddressee(request), t.checkCaller(ctx, request.method)); err != nil {
 		return nil, err
 	}
 	registered, _ := t.handlers.Load(request.method)

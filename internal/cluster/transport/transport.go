@@ -5,6 +5,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -38,6 +39,8 @@ type Transport struct {
 	handlers  sync.Map // method ID to handler
 
 	isDiscoveryOnly atomic.Bool
+	// formatVersion is the argument of SetFormatVersion, or zero.
+	formatVersion atomic.Uint32
 
 	gate                            *priority.Gate
 	bulkMethods, cancellableMethods sync.Map // sets of method IDs
@@ -101,6 +104,7 @@ func (t *Transport) GetSentBytes() int64 { return t.sentBytes.Load() }
 func (t *Transport) Close() { t.cancel() }
 
 func (t *Transport) sendFrame(ctx context.Context, conn *frameConn, outgoing *frame) error {
+	outgoing.version = cmp.Or(outgoing.version, t.selectProtocolVersion())
 	if !outgoing.isAnonymous {
 		outgoing.clusterID = t.clusterID.Load()
 	}
