@@ -67,9 +67,9 @@ func TestMigrationWaitsUntilTheEarlierReleaseHasStopped(t *testing.T) {
 		t.Run(release.Commit, func(t *testing.T) {
 			t.Parallel()
 			u := startUpgrade(t, release, harness.WithoutDeadline)
-			oldBinary, node := u.Nodes[0].Argv[0], u.Nodes[0]
+			oldBinary, node := u.Nodes[0].Argv[0], u.Nodes[2]
 			u.startRefusingNode(node)
-			u.WaitUntilSealed(u.load.WaitForAcknowledgements(u.Nodes[1:]...))
+			u.WaitUntilSealed(u.load.WaitForAcknowledgements(u.Nodes[:2]...))
 			u.replaceBinary(node, oldBinary)
 			u.checkNewBucket()
 
@@ -152,6 +152,8 @@ func (u *upgrade) requireRecords(expected map[string]recordFields) {
 		spansBefore := otlptest.ListSpans(u.t, u.DecodeTraces(before["traces"]))
 		spansAfter := otlptest.ListSpans(u.t, u.DecodeTraces(after["traces"]))
 		delete(before, "traces")
+		u.requireEqualBins(before["root_duration"], after["root_duration"])
+		delete(before, "root_duration")
 		if bytes.Equal(before["trace_ids"], after["trace_ids"]) {
 			require.Equal(u.t, spansBefore, spansAfter, key)
 		} else {
@@ -164,6 +166,14 @@ func (u *upgrade) requireRecords(expected map[string]recordFields) {
 			require.JSONEq(u.t, string(value), string(after[name]), "field %s of %s", name, key)
 		}
 	}
+}
+
+// requireEqualBins disregards the percentiles, for which format version 3 gave the upper bound of a bin.
+func (u *upgrade) requireEqualBins(expected, actual json.RawMessage) {
+	var histograms [2]struct{ Bins []map[string]float64 }
+	require.NoError(u.t, json.Unmarshal(expected, &histograms[0]))
+	require.NoError(u.t, json.Unmarshal(actual, &histograms[1]))
+	require.Equal(u.t, histograms[0], histograms[1])
 }
 
 // requireExportOfEveryStoredTrace must follow the end of the load.

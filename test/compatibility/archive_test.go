@@ -52,11 +52,14 @@ func addDirectory(t *testing.T, archive *zip.Writer, machineName string, disk vf
 // extractDisk copies the directory machineName of archive to the root of disk.
 func extractDisk(t *testing.T, archive fs.FS, machineName string, disk vfs.FS) {
 	require.NoError(t, fs.WalkDir(archive, machineName, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		destination := strings.TrimPrefix(path, machineName)
+		if err != nil || destination == "" {
 			return err
 		}
-		destination := strings.TrimPrefix(path, machineName)
+		if entry.IsDir() {
+			return errors.Join(disk.MkdirAll(destination, 0o700), host.SyncDirectory(disk, disk.PathDir(destination)))
+		}
 		data, err := fs.ReadFile(archive, path)
-		return errors.Join(err, disk.MkdirAll(disk.PathDir(destination), 0o700), host.WriteFile(disk, destination, data))
+		return errors.Join(err, host.WriteFile(disk, destination, data))
 	}))
 }

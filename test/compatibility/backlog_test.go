@@ -29,6 +29,7 @@ import (
 
 // The backlog fixture has the same flows in each of its buckets. Node c is cut off from the third on, so it applies the
 // writer's Raft commands after the restart. The last bucket is undecided, and begins with a change of the tag keys.
+// From format version 5 on, an earlier bucket has oldTarget. The links to it are pending, in a provisional group.
 const (
 	backlogBucketCount = 4
 	leafCount          = 40
@@ -113,6 +114,8 @@ func writeBacklogFixture(t *testing.T, path string) {
 	c := simcluster.New(t, backlogSettings)
 	c.StartNodes()
 	c.WaitUntilReady()
+	c.SendSpans(listWaitingSpans(oldTarget, oldMember)...)
+	time.Sleep(2 * lookback)
 	var decidedCount uint64
 	getDecidedCount := func() uint64 {
 		stats, err := c.Client.GetStats(t.Context())
@@ -123,15 +126,18 @@ func writeBacklogFixture(t *testing.T, path string) {
 		time.Sleep(time.Until(time.Now().Truncate(bucket).Add(bucket + 100*time.Millisecond)))
 		decidedCount = getDecidedCount()
 		sendBacklogFlow(t, c, bucketIndex, backlogFlows[0])
+		c.SendSpans(listWaitingSpans(firstUnlinkedRepeat + bucketIndex)...)
 		time.Sleep(window * 3 / 4)
 		for _, flow := range backlogFlows[1:] {
 			sendBacklogFlow(t, c, bucketIndex, flow)
 		}
 		switch bucketIndex {
 		case 1:
+			c.SendSpans(listWaitingSpans(earlierNeighbor)...)
 			time.Sleep(2 * window)
 			c.World.Isolate(c.Machines[2])
 		case 2:
+			c.SendSpans(listWaitingSpans(pendingSource, laterNeighbor, memberSource)...)
 			_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{TagKeys: []string{"tenant"}})
 			require.NoError(t, err)
 		}
@@ -145,6 +151,13 @@ func writeBacklogFixture(t *testing.T, path string) {
 }
 
 func checkBacklogFixture(t *testing.T, path string) {
+	c := loadBacklogFixture(t, path)
+	c.StartNodes()
+	requireBacklogRecords(t, c)
+}
+
+// loadBacklogFixture returns a cluster whose nodes are not started.
+func loadBacklogFixture(t *testing.T, path string) *simcluster.Cluster {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -153,9 +166,19 @@ func checkBacklogFixture(t *testing.T, path string) {
 	for index, machine := range c.Machines {
 		extractDisk(t, archive, machine.String(), c.Hosts[index].Disk)
 	}
-	c.StartNodes()
+	return c
+}
+
+func requireBacklogRecords(t *testing.T, c *simcluster.Cluster) {
 	c.WaitUntilReady()
 	buckets := c.WaitUntilSealed(time.Now())
+	if c.ReadRecords(buckets[len(buckets)-1])["repeat"] != nil {
+		record := c.ReadRecords(buckets[0])["old target"]
+		require.NotNil(t, record)
+		expected := listTraceIDs(oldTarget, oldMember, pendingSource, earlierNeighbor, laterNeighbor, memberSource)
+		require.ElementsMatch(t, expected, record.TraceIDs)
+		buckets = buckets[1:]
+	}
 	require.Len(t, buckets, backlogBucketCount)
 	harness.WaitUntil(t, func(ctx context.Context) error {
 		status, err := c.Client.GetStatus(ctx)
@@ -168,6 +191,7 @@ func checkBacklogFixture(t *testing.T, path string) {
 	first := c.ReadRecords(buckets[0])
 	for bucketIndex, source := range buckets {
 		records := c.ReadRecords(source)
+		delete(records, "repeat")
 		require.Len(t, records, len(backlogFlows))
 		for name, record := range records {
 			flow := backlogFlows[record.TraceID[14]]

@@ -16,7 +16,7 @@ func TestFrameOfNewerVersionIsRefused(t *testing.T) {
 	header := [frameHeaderSize]byte{protocolVersion + 1}
 	conn := frameConn{reader: bufio.NewReader(bytes.NewReader(header[:]))}
 	_, err := conn.readFrame()
-	require.EqualError(t, err, "unsupported peer protocol version 4: this build supports version 3")
+	require.EqualError(t, err, "unsupported peer protocol version 5: this build supports versions 3 to 4")
 }
 
 func TestChunkedFrameArrivesWhole(t *testing.T) {
