@@ -40,7 +40,7 @@ func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Sch
 	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, backgroundPercent, burstTimeout)
 	g := &Gate{
 		coreCount:        coreCount,
-		scans:            scanQueue{slots: make(chan struct{}, max(coreCount, minScanSlots))},
+		scans:            scanQueue{slotCount: max(coreCount, minScanSlots)},
 		scanSlices:       scanSlices,
 		backgroundSlices: backgroundSlices,
 		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},

@@ -174,7 +174,7 @@ func TestPebbleYieldsInFlushesButNotInCommits(t *testing.T) {
 func TestQueuedScansRunInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newGateWithBacklog(0)
-		for range cap(gate.scans.slots) {
+		for range gate.scans.slotCount {
 			gate.BeginScan()
 		}
 		const scanCount, scanTime = 10, 10 * time.Millisecond
@@ -200,7 +200,7 @@ func TestQueuedScansRunInOrder(t *testing.T) {
 func TestWaitForScanBacklogEndsWithTheBacklogOrTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, startTime := newGateWithBacklog(0), time.Now()
-		for range cap(gate.scans.slots) + 1 {
+		for range gate.scans.slotCount + 1 {
 			go gate.BeginScan()
 		}
 		time.Sleep(time.Second)
@@ -234,7 +234,7 @@ func TestScansThatNeverBlockLeaveTheRunQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	gate := NewGate()
 	// Preemptions alone do not fill this many slots.
-	gate.scans.slots = make(chan struct{}, 64)
+	gate.scans.slotCount = 64
 	var hasQueued atomic.Bool
 	var scans sync.WaitGroup
 	for range 1000 {

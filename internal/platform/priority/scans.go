@@ -18,76 +18,81 @@ const processorsPerReserve = 4
 
 // scanQueue limits the concurrent scans, and starts the waiting ones in arrival order.
 type scanQueue struct {
-	slots chan struct{}
-
-	mutex                     sync.Mutex
-	activeCount, waitingCount int
-	// queuedAt is when the oldest waiting scan, or the one before it, was queued.
-	queuedAt           time.Time
+	mutex sync.Mutex
+	// activeCount exceeds slotCount only after that has decreased, until enough scans have ended.
+	slotCount, activeCount int
+	// hasReserve is true if slotCount leaves processors free.
+	hasReserve         bool
+	waiters            []scanWaiter
 	busySince, lastEnd time.Time
-	// withheldCount slots are occupied by no scan. hasReserve is true if that leaves processors free.
-	withheldCount int
-	hasReserve    bool
 }
 
-// SetProcessorCount follows a change of GOMAXPROCS. A decrease takes effect as far as slots are free, so the caller
-// repeats the call.
+type scanWaiter struct {
+	queuedAt time.Time
+	// started receives the result of acquireSlot.
+	started chan bool
+}
+
+// SetProcessorCount follows a change of GOMAXPROCS.
 func (g *Gate) SetProcessorCount(count int) {
 	if g != nil {
-		g.scans.limitSlots(count)
+		g.scans.setSlotCount(count, max(g.coreCount, minScanSlots))
 	}
 }
 
-func (q *scanQueue) limitSlots(processorCount int) {
+func (q *scanQueue) setSlotCount(processorCount, maxSlotCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	limit := cap(q.slots)
-	if processorCount >= processorsPerReserve {
-		limit = min(limit, processorCount-processorCount/processorsPerReserve)
+	q.hasReserve = processorCount >= processorsPerReserve
+	q.slotCount = maxSlotCount
+	if q.hasReserve {
+		q.slotCount = min(maxSlotCount, processorCount-processorCount/processorsPerReserve)
 	}
-	for ; q.withheldCount > cap(q.slots)-limit; q.withheldCount-- {
-		<-q.slots
-	}
-	for isFree := true; isFree && q.withheldCount < cap(q.slots)-limit; {
-		select {
-		case q.slots <- struct{}{}:
-			q.withheldCount++
-		default:
-			isFree = false
-		}
-	}
-	q.hasReserve = processorCount >= processorsPerReserve && cap(q.slots)-q.withheldCount < processorCount
+	q.startWaiters(time.Now())
 }
 
 func (q *scanQueue) acquireSlot() (mustYield bool) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	startTime := time.Now()
-	if q.activeCount+q.waitingCount == 0 && startTime.Sub(q.lastEnd) >= minIdleTime {
-		q.busySince = startTime
+	now := time.Now()
+	if q.activeCount == 0 && now.Sub(q.lastEnd) >= minIdleTime {
+		q.busySince = now
 	}
-	if q.waitingCount++; q.waitingCount == 1 {
-		q.queuedAt = startTime
+	if q.activeCount < q.slotCount {
+		defer q.mutex.Unlock()
+		return q.startScan(now)
 	}
+	started := make(chan bool, 1)
+	q.waiters = append(q.waiters, scanWaiter{queuedAt: now, started: started})
 	q.mutex.Unlock()
-	q.slots <- struct{}{}
-	q.mutex.Lock()
-	q.waitingCount, q.activeCount, q.queuedAt = q.waitingCount-1, q.activeCount+1, startTime
-	return !q.hasReserve && time.Since(q.busySince) >= minBurstTime
+	return <-started
 }
 
 func (q *scanQueue) releaseSlot() {
 	q.mutex.Lock()
-	q.activeCount, q.lastEnd = q.activeCount-1, time.Now()
-	q.mutex.Unlock()
-	<-q.slots
+	defer q.mutex.Unlock()
+	q.activeCount--
+	q.lastEnd = time.Now()
+	q.startWaiters(q.lastEnd)
+}
+
+// startWaiters restores the invariant that no scan waits while a slot is free.
+func (q *scanQueue) startWaiters(now time.Time) {
+	for len(q.waiters) > 0 && q.activeCount < q.slotCount {
+		q.waiters[0].started <- q.startScan(now)
+		q.waiters = q.waiters[1:]
+	}
+}
+
+func (q *scanQueue) startScan(now time.Time) (mustYield bool) {
+	q.activeCount++
+	return !q.hasReserve && now.Sub(q.busySince) >= minBurstTime
 }
 
 func (q *scanQueue) getDelay() time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.waitingCount == 0 {
+	if len(q.waiters) == 0 {
 		return 0
 	}
-	return time.Since(q.queuedAt)
+	return time.Since(q.waiters[0].queuedAt)
 }

@@ -10,10 +10,10 @@ import (
 
 func TestScansLeaveProcessorsFreeInsteadOfYielding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := scanQueue{slots: make(chan struct{}, 16)}
+		var queue scanQueue
 		// fillSlots starts scans in a burst until all slots are occupied, and ends them.
 		fillSlots := func() (count int, mustYield bool) {
-			for ; len(queue.slots) < cap(queue.slots); count++ {
+			for ; queue.activeCount < queue.slotCount; count++ {
 				mustYield = queue.acquireSlot()
 				time.Sleep(minBurstTime)
 			}
@@ -23,20 +23,37 @@ func TestScansLeaveProcessorsFreeInsteadOfYielding(t *testing.T) {
 			return count, mustYield
 		}
 		for _, step := range []struct{ processorCount, slotCount int }{{16, 12}, {4, 3}, {8, 6}, {2, 16}, {1, 16}} {
-			queue.limitSlots(step.processorCount)
+			queue.setSlotCount(step.processorCount, 16)
 			count, mustYield := fillSlots()
 			require.Equal(t, step.slotCount, count)
 			require.Equal(t, step.processorCount < 4, mustYield)
 		}
+	})
+}
 
-		for range 5 {
-			queue.acquireSlot()
+func TestQueuedScansStopYieldingOnceProcessorsAreAdded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coreCount, waitingCount = 8, 20
+		gate := NewGateWithSchedulers(coreCount, nil, nil)
+		gate.SetProcessorCount(2)
+		yieldResults := make(chan bool, coreCount+waitingCount)
+		for range coreCount + waitingCount {
+			go func() { yieldResults <- gate.scans.acquireSlot() }()
 		}
-		queue.limitSlots(4)
-		require.False(t, queue.hasReserve, "five running scans occupy four processors")
-		queue.releaseSlot()
-		queue.releaseSlot()
-		queue.limitSlots(4)
-		require.True(t, queue.hasReserve)
+		time.Sleep(minBurstTime)
+		for range coreCount {
+			<-yieldResults
+		}
+
+		gate.SetProcessorCount(coreCount)
+		for range coreCount / processorsPerReserve {
+			gate.EndScan()
+		}
+		synctest.Wait()
+		require.Empty(t, yieldResults, "the first scans that end free the reserved processors")
+		for range waitingCount {
+			gate.EndScan()
+			require.False(t, <-yieldResults)
+		}
 	})
 }
