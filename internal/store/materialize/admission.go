@@ -38,11 +38,16 @@ func (t *traversal) isMember(snapshot *registry.Snapshot, g *group, record regis
 		g.header.MemberCount > 1+g.plannedCount && snapshot.IsMember(record, entry.placements, starts)
 }
 
-// canGrow reports whether tasks of queue can still add members to the group of header. A truncated
-// group takes only direct links.
+// canGrow reports whether links of queue can still add members to the group of header. A truncated group takes only
+// direct links, and second links up to guaranteedGroupSize.
 func canGrow(header *registry.Header, queue registry.Queue, limits model.Limits) bool {
-	return header != nil &&
-		(!header.IsTruncated || (queue == registry.DirectLinks && !isGroupFull(header.MemberCount, limits)))
+	return header != nil && (!header.IsTruncated || isGuaranteed(header, queue) ||
+		queue == registry.DirectLinks && !isGroupFull(header.MemberCount, limits))
+}
+
+// isGuaranteed reports whether the group of header takes an indirect member over a link of queue whatever the budget.
+func isGuaranteed(header *registry.Header, queue registry.Queue) bool {
+	return queue == registry.SecondLinks && header.MemberCount < guaranteedGroupSize
 }
 
 func isGroupFull(memberCount int, limits model.Limits) bool {
@@ -72,12 +77,9 @@ func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.R
 	}
 }
 
-// admitEdges plans the addition of each edge's neighbors to the groups that visit its node. It
+// visitEdges plans the addition of each edge's neighbors to the groups that visit its node. It
 // commits the plan whenever it is full.
-func (t *traversal) admitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
-	if err := t.markLeaves(edges); err != nil {
-		return err
-	}
+func (t *traversal) visitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
 	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
 		err := t.lease.Read(func(snapshot *registry.Snapshot) {
 			for t.prepareEdges(ctx, snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {
@@ -117,12 +119,10 @@ func (t *traversal) admitNeighbors(
 			return index
 		}
 		if candidate.watchDeadline != 0 {
-			t.plan.addWatch(registry.Watch{
-				Record: v.record, Target: candidate.id, Deadline: candidate.watchDeadline, Queue: queue,
-			})
+			t.planWatch(v.record, queue, candidate.id, candidate.watchDeadline)
 		}
 		if t.isInReach(g, v, trace, candidate) && !t.isMember(snapshot, g, v.record, candidate.number) {
-			t.admitMember(addition{group: g, visit: v, isLeaf: candidate.isLeaf}, queue, trace, candidate)
+			t.admitMember(addition{group: g, visit: v, queue: queue, isLeaf: candidate.isLeaf}, trace, candidate)
 		}
 	}
 	return len(neighbors)
@@ -139,16 +139,18 @@ func (t *traversal) isInReach(g *group, v visit, trace model.TraceKey, candidate
 
 // admitMember plans candidate, a neighbor of parent, for the group of added. It plans the truncation of that group
 // instead if a limit excludes candidate.
-func (t *traversal) admitMember(added addition, queue registry.Queue, parent model.TraceKey, candidate *neighbor) {
+func (t *traversal) admitMember(added addition, parent model.TraceKey, candidate *neighbor) {
 	g := added.group
-	added.isBudgeted = queue == registry.IndirectLinks && g.header.MemberCount >= guaranteedGroupSize
-	if isGroupFull(g.header.MemberCount, t.limits) || (added.isBudgeted && t.isBudgetSpent[added.record.Bucket]) {
+	added.isBudgeted = added.queue != registry.DirectLinks && t.isKnownLarge(g, added.record)
+	added.isGuaranteed = isGuaranteed(g.header, added.queue)
+	if isGroupFull(g.header.MemberCount, t.limits) ||
+		added.isBudgeted && !added.isGuaranteed && t.isBudgetSpent(added.record.Bucket) {
 		t.truncateGroup(g, added.record)
 		return
 	}
 	t.addMember(added, candidate)
 	if added.isLeaf {
-		t.watchLeafLinks(added.record, candidate, parent)
+		t.watchLeafLinks(&added, candidate, parent)
 	}
 }
 

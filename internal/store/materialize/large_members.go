@@ -195,13 +195,24 @@ func (l *linkWorker) finishLargeTask(ctx context.Context, task registry.Task, tr
 	if trace != nil {
 		l.filter.addID(key.ID)
 		links.Traces = registry.StoredTraces{{TraceKey: key, Location: trace.location}}
-		for _, member := range task.Members {
-			growth := registry.Growth{Record: member.Record}
-			growth.Traces.AddIndex(0)
-			links.Growths = append(links.Growths, growth)
+		if err := l.addLargeMembers(links, task); err != nil {
+			return err
 		}
-		id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: task.ID.Anchor}
-		links.Tasks = []registry.Task{{ID: id, Action: registry.FollowLinks, Members: task.Members}}
 	}
 	return l.commitOutcome(ctx, l.shard.NewWriter(l.cursor), outcome)
+}
+
+// addLargeMembers adds the only trace of links to the group of each member of task, with a task for its links.
+func (l *linkWorker) addLargeMembers(links *registry.LinkUpdate, task registry.Task) error {
+	memberships := make([]registry.Membership, len(task.Members))
+	for index, member := range task.Members {
+		growth := registry.Growth{Record: member.Record}
+		growth.Traces.AddIndex(0)
+		memberships[index].Member, links.Growths = member, append(links.Growths, growth)
+	}
+	return l.shard.Read(func(snapshot *registry.Snapshot) {
+		for index, queue := range listLinkQueues(snapshot, memberships, getHeaders(snapshot, memberships), links.Traces) {
+			links.Tasks = l.appendLinkTask(links.Tasks, queue, task.ID.Anchor, registry.FollowLinks, task.Members[index])
+		}
+	})
 }

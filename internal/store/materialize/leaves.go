@@ -5,7 +5,6 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/store/registry"
 )
 
 // A leaf is a neighbor whose links all join it with the node from which it was reached, its parent. The producers of a
@@ -58,10 +57,10 @@ func (t *traversal) hasOtherSource(id model.TraceID, parent model.TraceKey) bool
 		})
 }
 
-// watchLeafLinks plans the watch that following leaf would plan for record, if the ID of parent can still open a
+// watchLeafLinks plans the watch that following leaf would plan for the group of added, if the ID of parent can still open a
 // window that the links of leaf would mean.
-func (t *traversal) watchLeafLinks(record registry.RecordKey, leaf *neighbor, parent model.TraceKey) {
+func (t *traversal) watchLeafLinks(added *addition, leaf *neighbor, parent model.TraceKey) {
 	if deadline := t.getWatchDeadline(leaf.Start, parent.Start); deadline != 0 && len(leaf.LinkTargets) > 0 {
-		t.plan.addWatch(registry.Watch{Record: record, Target: parent.ID, Deadline: deadline, Queue: registry.IndirectLinks})
+		t.planWatch(added.record, getNextQueue(added.queue), parent.ID, deadline)
 	}
 }

@@ -37,10 +37,14 @@ type linkWorker struct {
 	predictor predictor
 	// postponed has the large members that wait in a task, by record.
 	postponed map[registry.RecordKey][]model.TraceKey
+	// isLarge has the result for each group that was measured since the cursor moved.
+	isLarge map[registry.RecordKey]bool
+	// spentBudgets has, for recent buckets, the limit under which a reservation was not granted in full.
+	spentBudgets map[model.Time]int
 }
 
 func (w *worker) runLinks(ctx context.Context) error {
-	links := &linkWorker{worker: w}
+	links := &linkWorker{worker: w, isLarge: map[registry.RecordKey]bool{}, spentBudgets: map[model.Time]int{}}
 	err := w.shard.Read(func(snapshot *registry.Snapshot) {
 		state := &snapshot.State
 		links.shardID, links.version, links.cursor = state.Progress.Shard, state.LinkVersion, state.LinkCursor

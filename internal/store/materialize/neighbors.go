@@ -70,6 +70,9 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 				locations = locations[len(lists):]
 			}
 			source, targets, nodes, lists = nodes[0], lists[0], nodes[1:], lists[1:]
+			if !current.isNodeOpen(source) {
+				targets = nil
+			}
 		}
 		if err := t.admitTargets(ctx, current, edges, ids); err != nil {
 			return err
@@ -130,7 +133,7 @@ func (t *traversal) admitTargets(ctx context.Context, current *level, edges []ed
 		}
 		edges[index].neighbors, ids = neighbors, ids[len(edge.neighbors):]
 	}
-	return t.admitEdges(ctx, current.queue, edges)
+	return t.submitEdges(ctx, current, edges)
 }
 
 // followIncoming adds the traces with a link to one of current's traces that arrived at or after from.
@@ -163,8 +166,7 @@ func (t *traversal) followIncoming(
 		queries = queries[:0]
 		for index, n := range nodes {
 			next := pages[index].Next
-			isOpen := func(v visit) bool { return t.isOpen(v, current.queue) }
-			if next != nil && slices.ContainsFunc(n.visits, isOpen) {
+			if next != nil && current.isNodeOpen(n) {
 				unfinished = append(unfinished, n)
 				queries = append(queries, assembly.LinkQuery{Target: n.trace.ID, Next: *next})
 			}
@@ -208,5 +210,5 @@ func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*n
 	if err := t.confirmSources(ctx, current, edges); err != nil {
 		return err
 	}
-	return t.admitEdges(ctx, current.queue, edges)
+	return t.submitEdges(ctx, current, edges)
 }

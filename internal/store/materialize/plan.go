@@ -46,8 +46,12 @@ type plan struct {
 type addition struct {
 	group *group
 	visit
-	from, to           int
-	isBudgeted, isLeaf bool
+	from, to int
+	// queue is that of the links over which the members join.
+	queue registry.Queue
+	// If isBudgeted, the members count against the budget. It can exclude them unless isGuaranteed.
+	isBudgeted, isGuaranteed bool
+	isLeaf                   bool
 }
 
 func newPlan() plan {
@@ -75,7 +79,7 @@ func (t *traversal) addMember(added addition, candidate *neighbor) {
 	}
 	// A further group's leaf takes no memory, row or task, so all groups of a hub fit in one plan. The weight of
 	// every 16th budgeted member bounds those that enforceBudgets drops.
-	isSampled := added.isBudgeted && candidate.number%16 == 0
+	isSampled := added.isBudgeted && !added.isGuaranteed && candidate.number%16 == 0
 	if isFree := isExtension && entry.isAdmitted && added.isLeaf && !isSampled; !isFree {
 		p.weight += 1 + len(candidate.LinkTargets)
 	}
@@ -84,10 +88,15 @@ func (t *traversal) addMember(added addition, candidate *neighbor) {
 
 func (a *addition) isContinuedBy(next *addition, number int) bool {
 	return a.group == next.group && a.to == number && a.anchor == next.anchor &&
-		a.isBudgeted == next.isBudgeted && a.isLeaf == next.isLeaf
+		a.queue == next.queue && a.isBudgeted == next.isBudgeted && a.isGuaranteed == next.isGuaranteed && a.isLeaf == next.isLeaf
 }
 
-func (p *plan) addWatch(watch registry.Watch) {
+// planWatch makes the group of record take the windows of target that open until deadline, as links of queue.
+func (t *traversal) planWatch(
+	record registry.RecordKey, queue registry.Queue, target model.TraceID, deadline model.Time,
+) {
+	p := &t.plan
+	watch := registry.Watch{Record: record, Target: target, Deadline: deadline, Queue: t.getStoredQueue(record, queue)}
 	if count := len(p.Links.Watches); count > 0 {
 		if last := &p.Links.Watches[count-1]; last.Record == watch.Record && last.Target == watch.Target &&
 			last.Queue == watch.Queue {
@@ -111,6 +120,7 @@ func (p *plan) editGrowth(g *group, record registry.RecordKey) *registry.Growth 
 // followed, and starts an empty plan.
 func (t *traversal) commitPlan(ctx context.Context) error {
 	t.traversalSizes.Observe(float64(t.plan.weight + t.cache.entryCount))
+	t.measureGroups(ctx, t.plan.additions[t.plan.followedCount:])
 	if err := t.enforceBudgets(ctx); err != nil {
 		return err
 	}
@@ -118,29 +128,9 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p, losses := &t.plan, t.config.Metadata.GetState().Losses
+	p := &t.plan
 	for index, added := range p.additions {
-		for number := added.from; number < added.to; number++ {
-			if p.traces.entries[number].isPostponed {
-				t.postponeMember(added, number)
-				continue
-			}
-			if indexes[number] < 0 || t.isNearLoss(losses, p.traces.entries[number].Start) {
-				t.markLoss(&p.Outcome, added.record.Bucket)
-			}
-			if indexes[number] < 0 {
-				added.group.header.MemberCount--
-				continue
-			}
-			if added.group.growth.Traces.AddIndex(indexes[number]); added.isBudgeted {
-				added.group.growth.BudgetedCount++
-			}
-			if index >= p.followedCount && !added.isLeaf && !added.group.header.IsTruncated {
-				id := registry.TaskID{Queue: registry.IndirectLinks, Anchor: added.anchor}
-				member := registry.Member{Record: added.record, Trace: p.traces.entries[number].getKey()}
-				p.Links.Tasks = appendMember(p.Links.Tasks, registry.Task{ID: id, Action: registry.FollowLinks}, member)
-			}
-		}
+		t.recordAddition(added, indexes, index >= p.followedCount)
 	}
 	for _, number := range slices.Sorted(maps.Keys(p.largeTasks)) {
 		p.Links.Tasks = append(p.Links.Tasks, p.largeTasks[number]...)
@@ -155,51 +145,40 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	return t.commitOutcome(ctx, writer, outcome)
 }
 
+// recordAddition adds the members of added to the plan's outcome, with tasks for their links if needsTasks. indexes is
+// the result of storeAdditions.
+func (t *traversal) recordAddition(added addition, indexes []int, needsTasks bool) {
+	p, g, losses, nextQueue := &t.plan, added.group, t.config.Metadata.GetState().Losses, getNextQueue(added.queue)
+	needsTasks = needsTasks && !added.isLeaf && canGrow(g.header, nextQueue, t.limits)
+	for number := added.from; number < added.to; number++ {
+		entry := &p.traces.entries[number]
+		if entry.isPostponed {
+			t.postponeMember(added, number)
+			continue
+		}
+		if indexes[number] < 0 || t.isNearLoss(losses, entry.Start) {
+			t.markLoss(&p.Outcome, added.record.Bucket)
+		}
+		if indexes[number] < 0 {
+			g.header.MemberCount--
+			continue
+		}
+		g.growth.Traces.AddIndex(indexes[number])
+		if added.isBudgeted {
+			g.growth.BudgetedCount++
+		}
+		if needsTasks {
+			member := registry.Member{Record: added.record, Trace: entry.getKey()}
+			p.Links.Tasks = t.appendLinkTask(p.Links.Tasks, nextQueue, added.anchor, registry.FollowLinks, member)
+		}
+	}
+}
+
 // isNearLoss reports whether one of losses can have changed the window that opened at start.
 func (s *Service) isNearLoss(losses []model.TimeRange, start model.Time) bool {
 	// A lost span from before start could have made the trace's spans late.
 	gap := s.settings.Window + s.settings.Lookback
 	return slices.ContainsFunc(losses, model.TimeRange{From: start.Add(-gap), To: start.Add(s.settings.Window)}.Overlaps)
-}
-
-// enforceBudgets reserves budget for the additions that need it. It removes the last ones, and
-// truncates their groups, if less is granted.
-func (t *traversal) enforceBudgets(ctx context.Context) error {
-	available := map[model.Time]int{}
-	for _, added := range t.plan.additions {
-		if added.isBudgeted {
-			available[added.record.Bucket] += added.to - added.from
-		}
-	}
-	for _, bucket := range slices.Sorted(maps.Keys(available)) {
-		var usedCount int
-		err := t.lease.Read(func(snapshot *registry.Snapshot) { usedCount = snapshot.GetBucket(bucket).BudgetedCount })
-		if err != nil {
-			return err
-		}
-		grantedCount, err := t.config.Shards.ReserveBudget(ctx, registry.Reservation{
-			Bucket: bucket, Shard: t.shardID, Count: usedCount + available[bucket], Limit: t.limits.MaxBucketLinkedTraces,
-		})
-		if err != nil {
-			return err
-		}
-		available[bucket] = max(grantedCount-usedCount, 0)
-	}
-	for index := range t.plan.additions {
-		added := &t.plan.additions[index]
-		if !added.isBudgeted {
-			continue
-		}
-		bucket := added.record.Bucket
-		for added.to-added.from > available[bucket] {
-			added.to--
-			added.group.header.MemberCount--
-			t.truncateGroup(added.group, added.record)
-			t.isBudgetSpent[bucket] = true
-		}
-		available[bucket] -= added.to - added.from
-	}
-	return nil
 }
 
 // getFetchDelay returns the time until a fetch of traceCount linked traces should start. A large fetch reads most

@@ -3,6 +3,7 @@ package materialize
 import (
 	"context"
 	"iter"
+	"maps"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -50,7 +51,10 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	if err := scan.matchWatches(ctx); err != nil {
 		return err
 	}
-	l.cursor, l.cache = to, lookupCache{}
+	l.cursor, l.cache, l.isLarge = to, lookupCache{}, map[registry.RecordKey]bool{}
+	maps.DeleteFunc(l.spentBudgets, func(bucket model.Time, _ int) bool {
+		return bucket.Add(l.settings.Bucket+l.settings.Lookback) < scan.starts.From
+	})
 	return scan.commitTasks(ctx, 0)
 }
 
@@ -85,7 +89,7 @@ func (s *linkScan) matchDistinctTargets(ctx context.Context, ids []model.TraceID
 				}
 			}
 			for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-				s.addTask(registry.TaskID{Queue: queue, Anchor: s.starts.From}, registry.FollowIncoming, member)
+				s.addTask(queue, s.starts.From, registry.FollowIncoming, member)
 			}
 		})
 		if err == nil {
@@ -103,15 +107,9 @@ func (s *linkScan) selectGrowingGroups(
 	snapshot *registry.Snapshot, memberships []registry.Membership,
 ) iter.Seq2[registry.Member, registry.Queue] {
 	return func(yield func(registry.Member, registry.Queue) bool) {
-		records := make([]registry.RecordKey, len(memberships))
-		for index, membership := range memberships {
-			records[index] = membership.Member.Record
-		}
-		for index, header := range snapshot.GetHeaders(records) {
-			queue, member := registry.IndirectLinks, memberships[index].Member
-			if memberships[index].IsRepresentative {
-				queue = registry.DirectLinks
-			}
+		headers := getHeaders(snapshot, memberships)
+		for index, queue := range listLinkQueues(snapshot, memberships, headers, nil) {
+			header, member := headers[index], memberships[index].Member
 			// The traversal of a group that is activated later covers this range itself.
 			if canGrow(header, queue, s.limits) && !member.Record.IsProvisional() && snapshot.IsActivated(header) &&
 				!yield(member, queue) {
@@ -141,7 +139,7 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 			for _, target := range table[watch.Target] {
 				if target.Start <= watch.Deadline {
 					member := registry.Member{Record: watch.Record, Trace: model.TraceKey{ID: watch.Target, Start: target.Start}}
-					s.addTask(registry.TaskID{Queue: watch.Queue, Anchor: s.starts.From}, registry.AddMember, member)
+					s.addTask(watch.Queue, s.starts.From, registry.AddMember, member)
 				}
 			}
 		}
@@ -151,21 +149,9 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 	}
 }
 
-func (s *linkScan) addTask(id registry.TaskID, action registry.Action, member registry.Member) {
-	s.tasks = appendMember(s.tasks, registry.Task{ID: id, Action: action}, member)
+func (s *linkScan) addTask(queue registry.Queue, anchor model.Time, action registry.Action, member registry.Member) {
+	s.tasks = s.appendLinkTask(s.tasks, queue, anchor, action, member)
 	s.memberCount++
-}
-
-// appendMember adds member to the task that equals template apart from its members, which it creates if necessary.
-func appendMember(tasks []registry.Task, template registry.Task, member registry.Member) []registry.Task {
-	for index := range tasks {
-		if task := &tasks[index]; task.ID == template.ID && task.Action == template.Action {
-			task.Members = append(task.Members, member)
-			return tasks
-		}
-	}
-	template.Members = []registry.Member{member}
-	return append(tasks, template)
 }
 
 // commitTasks commits the collected tasks and the worker's cursor, if the tasks have at least

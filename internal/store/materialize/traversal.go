@@ -20,9 +20,7 @@ type traversal struct {
 	// task of a postponed member may reach it later on an older path, so every visit gets the reach of that path.
 	maxAnchor model.Time
 	groups    map[registry.RecordKey]*group
-	// isBudgetSpent is true for the buckets in which a reservation was not granted in full.
-	isBudgetSpent map[model.Time]bool
-	plan          plan
+	plan      plan
 	// planLimit is getPlanLimit.
 	planLimit   int
 	commitCount int
@@ -32,51 +30,13 @@ type traversal struct {
 	lease *registry.SnapshotLease
 }
 
-// level is a set of traces whose links are followed together.
-type level struct {
-	queue registry.Queue
-	nodes []*node
-	index map[model.TraceKey]*node
-	// anchor is the lowest anchor of the visits.
-	anchor model.Time
-	// hasLinkTargets is true if node.linkTargets is set. Otherwise they are read from the stored traces.
-	hasLinkTargets bool
-}
-
-// node is a trace in a level, with the groups that have reached it.
-type node struct {
-	trace       model.TraceKey
-	visits      []visit
-	linkTargets []model.TraceID
-	location    registry.Location
-}
-
-// visit is a group that has reached a trace, with the anchor of the task through which it did.
-type visit struct {
-	record registry.RecordKey
-	anchor model.Time
-}
-
 func newTraversal(l *linkWorker, maxAnchor model.Time, provisionalBuckets []model.Time) *traversal {
 	return &traversal{
 		linkWorker: l, limits: l.config.Metadata.GetState().Limits, maxAnchor: maxAnchor, plan: newPlan(),
-		groups: map[registry.RecordKey]*group{}, isBudgetSpent: map[model.Time]bool{},
+		groups:             map[registry.RecordKey]*group{},
 		provisionalBuckets: provisionalBuckets,
 		planLimit:          l.getPlanLimit(), lease: l.shard.NewSnapshotLease(),
 	}
-}
-
-func (l *level) addVisit(trace model.TraceKey, v visit) *node {
-	if l.index == nil {
-		l.index, l.anchor = map[model.TraceKey]*node{}, v.anchor
-	}
-	n := l.index[trace]
-	if n == nil {
-		n = &node{trace: trace}
-		l.index[trace], l.nodes = n, append(l.nodes, n)
-	}
-	n.visits, l.anchor = append(n.visits, v), min(l.anchor, v.anchor)
-	return n
 }
 
 // runTasks performs and finishes tasks. If they are all the eligible tasks of their groups, which
@@ -94,12 +54,8 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		}
 		finished = append(finished, tasks[index].ID)
 	}
-	for _, queue := range []registry.Queue{registry.DirectLinks, registry.IndirectLinks} {
-		for _, action := range []registry.Action{registry.AddMember, registry.FollowIncoming, registry.FollowLinks} {
-			if err := t.runAction(ctx, tasks, queue, action); err != nil {
-				return err
-			}
-		}
+	if err := t.runQueues(ctx, tasks, isFrontier); err != nil {
+		return err
 	}
 	var err error
 	if isFrontier {
@@ -113,49 +69,67 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 	return errors.Join(err, t.commitPlan(ctx))
 }
 
-// followAdditions follows the links of the planned members, level by level, until the plan commits. A
-// level of a long chain then costs no fetch and no commit, and no lookup if it was predicted.
-func (t *traversal) followAdditions(ctx context.Context) error {
-	firstLookup, predictedAt, previous := t.cache.missCount, t.cache.missCount, &level{}
-	for t.cache.missCount-firstLookup < maxPlanLookups && t.commitCount == 0 &&
-		t.plan.followedCount < len(t.plan.additions) {
-		t.config.Gate.YieldToRequests()
-		next, end := &level{queue: registry.IndirectLinks, hasLinkTargets: true}, len(t.plan.additions)
-		for _, added := range t.plan.additions[t.plan.followedCount:] {
-			if !added.isLeaf && canGrow(added.group.header, next.queue, t.limits) {
-				for _, entry := range t.plan.traces.entries[added.from:added.to] {
-					next.addVisit(entry.getKey(), added.visit).linkTargets = entry.LinkTargets
-				}
-			}
-		}
-		t.plan.closedCount = end
-		if len(next.nodes) > 0 && t.cache.missCount-predictedAt >= t.getPredictionCost() {
-			if err := t.prefetchLevels(ctx, previous, next); err != nil {
+// runQueues performs tasks. A plan takes all its second links before any further one. Otherwise members that
+// enforceBudgets removes could displace guaranteed ones.
+func (t *traversal) runQueues(ctx context.Context, tasks []registry.Task, isFrontier bool) error {
+	for _, queue := range []registry.Queue{registry.DirectLinks, registry.SecondLinks, registry.IndirectLinks} {
+		if queue == registry.SecondLinks && isFrontier && t.commitCount == 0 {
+			if err := t.followNextLevel(ctx, t.newDescent(), queue); err != nil {
 				return err
 			}
-			predictedAt = t.cache.missCount
 		}
-		if err := t.followLinks(ctx, next); err != nil {
-			return err
-		}
-		if previous = next; t.commitCount == 0 {
-			t.plan.followedCount = end
+		for _, action := range []registry.Action{registry.AddMember, registry.FollowIncoming, registry.FollowLinks} {
+			if err := t.runAction(ctx, tasks, queue, action); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// followAdditions follows the links of the planned members, level by level, until the plan commits. A
+// level of a long chain then costs no fetch and no commit, and no lookup if it was predicted.
+func (t *traversal) followAdditions(ctx context.Context) error {
+	firstLookup, path := t.cache.missCount, t.newDescent()
+	for t.cache.missCount-firstLookup < maxPlanLookups && t.commitCount == 0 &&
+		t.plan.followedCount < len(t.plan.additions) {
+		if err := t.followNextLevel(ctx, path, registry.IndirectLinks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followNextLevel follows the links, which are of queue, of the additions that the plan has not followed.
+func (t *traversal) followNextLevel(ctx context.Context, path *descent, queue registry.Queue) error {
+	next, end := &level{visitor: t, queue: queue, hasLinkTargets: true}, len(t.plan.additions)
+	t.measureGroups(ctx, t.plan.additions[t.plan.followedCount:])
+	for _, added := range t.plan.additions[t.plan.followedCount:] {
+		if !added.isLeaf && canGrow(added.group.header, queue, t.limits) {
+			for _, entry := range t.plan.traces.entries[added.from:added.to] {
+				next.addVisit(entry.getKey(), added.visit).linkTargets = entry.LinkTargets
+			}
+		}
+	}
+	t.plan.closedCount = end
+	err := path.followLevel(ctx, next)
+	if err == nil && t.commitCount == 0 {
+		t.plan.followedCount = end
+	}
+	return err
 }
 
 // runAction performs those of tasks that are in queue and have action.
 func (t *traversal) runAction(
 	ctx context.Context, tasks []registry.Task, queue registry.Queue, action registry.Action,
 ) error {
-	current, from := &level{queue: queue}, t.cursor
+	current, from := &level{visitor: t, queue: queue}, t.cursor
 	for _, task := range tasks {
-		if task.ID.Queue != queue || task.Action != action {
+		if taskQueue, taskAction := task.GetLinkWork(); taskQueue != queue || taskAction != action {
 			continue
 		}
 		// Most representatives have no links, so their headers are read only when one is found.
-		if queue == registry.IndirectLinks {
+		if queue != registry.DirectLinks {
 			records := make([]registry.RecordKey, len(task.Members))
 			for index, member := range task.Members {
 				records[index] = member.Record
@@ -183,11 +157,6 @@ func (t *traversal) runAction(
 	}
 }
 
-// getReach returns the starts of the windows that current can add.
-func (t *traversal) getReach(current *level) model.TimeRange {
-	return model.TimeRange{From: current.anchor.Add(-t.settings.Lookback), To: t.cursor}
-}
-
 // addNodes adds each trace of current to the groups that visit it.
 func (t *traversal) addNodes(ctx context.Context, current *level) error {
 	ids := make([]model.TraceID, len(current.nodes))
@@ -211,15 +180,5 @@ func (t *traversal) addNodes(ctx context.Context, current *level) error {
 	if err != nil {
 		return err
 	}
-	return t.admitEdges(ctx, current.queue, edges)
-}
-
-func (t *traversal) followLinks(ctx context.Context, current *level) error {
-	if len(current.nodes) == 0 {
-		return nil
-	}
-	if err := t.followProvisionalEdges(ctx, current); err != nil {
-		return err
-	}
-	return t.followIncoming(ctx, current, t.getReach(current).From, t.followOutgoing)
+	return t.submitEdges(ctx, current, edges)
 }

@@ -70,7 +70,7 @@ func (s *linkScan) addTargetTasks(snapshot *registry.Snapshot, target model.Trac
 	// The tasks of provisional groups finish without effect, so these take over their reach.
 	anchor := min(s.cursor, getLowestLinkAnchor(&snapshot.State))
 	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-		s.addTask(registry.TaskID{Queue: queue, Anchor: anchor}, registry.FollowLinks, member)
+		s.addTask(queue, anchor, registry.FollowLinks, member)
 	}
 }
 
@@ -146,7 +146,7 @@ func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) 
 			_, err = t.lookupNeighbors(ctx, ids, t.getReach(current)) // It fills the cache for markLeaves.
 		}
 		if err == nil {
-			err = t.admitEdges(ctx, current.queue, edges)
+			err = t.submitEdges(ctx, current, edges)
 		}
 		if err != nil {
 			return err
@@ -175,4 +175,19 @@ func (t *traversal) unmarkProvisionalLeaves(edges []edgeSet) error {
 			candidates[index].isLeaf = !hasOtherEdge
 		}
 	})
+}
+
+// hasSecondLinks reports whether the group of record can be truncated below guaranteedGroupSize, and so distinguishes
+// registry.SecondLinks. A leader of format version 5 would add none of those to it.
+func (w *worker) hasSecondLinks(record registry.RecordKey) bool {
+	state := w.config.Metadata.GetState()
+	return state.AllowsFormat(model.FormatVersion6) && record.Bucket >= state.Version6From
+}
+
+// getStoredQueue returns the queue to write into a task or a watch of record for links of queue.
+func (w *worker) getStoredQueue(record registry.RecordKey, queue registry.Queue) registry.Queue {
+	if queue == registry.SecondLinks && !w.hasSecondLinks(record) {
+		return registry.IndirectLinks
+	}
+	return queue
 }

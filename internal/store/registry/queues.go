@@ -85,6 +85,23 @@ type Task struct {
 	Due model.Time `cbor:",omitempty"`
 }
 
+// secondLinksFlag is added to the action of a task in IndirectLinks whose links are SecondLinks.
+const secondLinksFlag = 0x10
+
+// SecondLinks is the part of IndirectLinks that adds the traces which are linked to a direct member. It needs
+// model.FormatVersion6, and is never the queue of a TaskID.
+const SecondLinks = IndirectLinks + secondLinksFlag
+
+// NewLinkTask returns a task without members for links of queue: DirectLinks, SecondLinks or IndirectLinks.
+func NewLinkTask(queue Queue, anchor model.Time, action Action) Task {
+	return Task{ID: TaskID{Queue: queue &^ secondLinksFlag, Anchor: anchor}, Action: action | Action(queue&secondLinksFlag)}
+}
+
+// GetLinkWork returns the queue and the action that NewLinkTask was given.
+func (t *Task) GetLinkWork() (Queue, Action) {
+	return t.ID.Queue | Queue(t.Action&secondLinksFlag), t.Action &^ secondLinksFlag
+}
+
 func getQueuePrefix(queue Queue) key { return append(newKey(queueTable), byte(queue)) }
 
 func (id TaskID) getKey() key {

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -166,11 +165,6 @@ func (s *Snapshot) SelectLinkingRecords(records []RecordKey) []bool {
 			return false
 		})
 	return isSelected
-}
-
-// IsUnresolvedDirectLink reports whether the representative of record links to target, which is not in its group.
-func (s *Snapshot) IsUnresolvedDirectLink(record RecordKey, target model.TraceID) bool {
-	return bytes.Equal(s.getRow(getUnresolvedKey(record, target)), key{}.addInteger(1))
 }
 
 // CancelAbandonedLinks must precede PutRepresentative for claims. A writer commits the unresolved links of a large

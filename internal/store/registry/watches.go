@@ -13,7 +13,7 @@ type Watch struct {
 	Target model.TraceID
 	// Deadline is the latest start of such a window.
 	Deadline model.Time
-	// Queue is DirectLinks if the link's source is the representative, and otherwise IndirectLinks.
+	// Queue is DirectLinks if the link's source is the representative, SecondLinks or IndirectLinks.
 	Queue Queue
 }
 
