@@ -36,7 +36,7 @@ type nodeFlags struct {
 	MaxCommitDelay   time.Duration `help:"Time for which requests may accumulate before a commit. Default: 50ms."`
 	MaxConnectionAge time.Duration `help:"Time after which an OTLP/HTTP client is asked to reconnect. Default: 3m."`
 
-	ExportEndpoint string `placeholder:"URL" help:"Export stored traces over OTLP: grpc[s]:// or http[s]://HOST:PORT."`
+	ExportEndpoint string `placeholder:"URL" help:"OTLP backend for stored traces: grpc[s]://HOST:PORT or an HTTP URL."`
 
 	MemoryBudget byteCount `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
 	DiskBudget   byteCount `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`

@@ -27,6 +27,7 @@ import (
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/resources"
 	"flowdedup/internal/platform/security"
+	"flowdedup/internal/query/export"
 )
 
 // freeBufferDivisor gives the share of the memory budget that unused buffers may take.
@@ -89,6 +90,9 @@ func (c *serveCommand) Validate() error {
 	}
 	if err := otlp.ValidateRules(&model.IdentityRules{TagKeys: parseList(c.TagKeys)}); err != nil {
 		return fmt.Errorf("--tag-keys: %w", err)
+	}
+	if _, err := export.ParseEndpoint(c.ExportEndpoint); err != nil && c.ExportEndpoint != "" {
+		return fmt.Errorf("--export-endpoint: %w", err)
 	}
 	return c.ExportHeaders.checkHeaders()
 }

@@ -113,3 +113,9 @@ func TestEmptyDirectoryOrListenAddressIsRejected(t *testing.T) {
 		})
 	}
 }
+
+func TestInvalidExportEndpointIsRefusedBeforeTheNodeStarts(t *testing.T) {
+	_, err := parseServeCommand(t, requiredKeys+"export-endpoint: https://user:secret@example.com\n")
+	require.ErrorContains(t, err, "--export-endpoint")
+	require.NotContains(t, err.Error(), "secret")
+}

@@ -144,7 +144,8 @@ groups:
       - alert: FlowdedupExportSkipping
         expr: >-
           sum by (job) (increase(flowdedup_export_rejected_traces_total[30m])
-          + increase(flowdedup_export_rejected_spans_total[30m]) + increase(flowdedup_export_expired_traces_total[30m])) > 0
+          + increase(flowdedup_export_rejected_spans_total[30m])
+          + increase(flowdedup_export_expired_memberships_total[30m])) > 0
         labels: {severity: warning}
         annotations:
           summary: The export has skipped traces or spans. Run flowdedup status.

@@ -148,7 +148,7 @@ tests:
     input_series:
       - {series: 'flowdedup_export_rejected_traces_total', values: 0+0x39 1+0x20}
       - {series: 'flowdedup_export_rejected_spans_total', values: 0+0x60}
-      - {series: 'flowdedup_export_expired_traces_total', values: 0+0x60}
+      - {series: 'flowdedup_export_expired_memberships_total', values: 0+0x60}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupExportSkipping, exp_alerts: []}
     promql_expr_test:

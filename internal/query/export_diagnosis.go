@@ -56,8 +56,9 @@ func diagnoseExport(status *api.Status, cluster *metadata.ClusterStatus, state *
 func describeExportSkips(skips metadata.ExportSkips) api.Problem {
 	return api.Problem{
 		Description: fmt.Sprintf("The export has skipped data, last at %s. Traces that the backend kept rejecting: %d. "+
-			"Spans that it rejected through partial success: %d. Traces that expired first: %d.",
-			api.FormatTime(skips.LastSkippedAt.UTC()), skips.RejectedTraces, skips.RejectedSpans, skips.ExpiredTraces),
+			"Spans that it rejected through partial success: %d. Memberships of traces that expired first: %d.",
+			api.FormatTime(skips.LastSkippedAt.UTC()), skips.RejectedTraces, skips.RejectedSpans,
+			skips.ExpiredMemberships),
 		Remedy: "The nodes' logs name each rejected trace. Repair the backend, and send it what is still retained with " +
 			"`flowdedup dump` and `flowdedup send`.",
 	}

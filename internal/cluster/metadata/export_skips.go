@@ -7,7 +7,8 @@ type ExportSkips struct {
 	// RejectedTraces lack at least one part in the backend. RejectedSpans were reported through partial success.
 	RejectedTraces uint64 `cbor:",omitempty"`
 	RejectedSpans  uint64 `cbor:",omitempty"`
-	ExpiredTraces  uint64 `cbor:",omitempty"`
+	// ExpiredMemberships counts the registry.Addition values that expired before the export had finished them.
+	ExpiredMemberships uint64 `cbor:"ExpiredTraces,omitempty"`
 	// LastSkippedAt is zero if all counts are.
 	LastSkippedAt model.Time `cbor:",omitempty"`
 }
@@ -16,7 +17,7 @@ type ExportSkips struct {
 func (s *ExportSkips) Add(other ExportSkips) {
 	s.RejectedTraces += other.RejectedTraces
 	s.RejectedSpans += other.RejectedSpans
-	s.ExpiredTraces += other.ExpiredTraces
+	s.ExpiredMemberships += other.ExpiredMemberships
 	s.LastSkippedAt = max(s.LastSkippedAt, other.LastSkippedAt)
 }
 
@@ -25,7 +26,7 @@ func (s *ExportSkips) RaiseTo(other *ExportSkips) {
 	if other != nil {
 		s.RejectedTraces = max(s.RejectedTraces, other.RejectedTraces)
 		s.RejectedSpans = max(s.RejectedSpans, other.RejectedSpans)
-		s.ExpiredTraces = max(s.ExpiredTraces, other.ExpiredTraces)
+		s.ExpiredMemberships = max(s.ExpiredMemberships, other.ExpiredMemberships)
 		s.LastSkippedAt = max(s.LastSkippedAt, other.LastSkippedAt)
 	}
 }

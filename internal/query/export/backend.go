@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +60,8 @@ var (
 	errContentRejected = fmt.Errorf("%w as malformed or too large", errRejected)
 )
 
+var errNotFound = errors.New("the backend returned HTTP status 404")
+
 // sizeMessagePattern matches the messages of the gRPC libraries for a request above their size limit.
 var sizeMessagePattern = regexp.MustCompile(`larger than max|exceeds (the )?maximum.* size|length too large`)
 
@@ -78,47 +79,25 @@ func getRetryAfter(err error) time.Duration {
 // Backend is an OTLP endpoint. It connects on first use, and is safe for concurrent use.
 type Backend struct {
 	headers map[string]string
-	// Either connection is set, or transport and url.
+	// Either connection is set, or transport and urls.
 	connection *grpc.ClientConn
 	transport  *http.Transport
-	url        string
+	// urls has the candidates for the URL that takes traces. It has only one once that has answered.
+	urls atomic.Pointer[[]*url.URL]
 	// lastSocket is the most recent socket in use. successCount counts the acknowledged requests.
 	lastSocket   atomic.Pointer[net.Conn]
 	successCount atomic.Uint64
 }
 
-// NewBackend returns the backend at endpoint, a URL with scheme grpc, grpcs, http or https. An HTTP URL
-// without a path gets /v1/traces. Every request carries headers.
+// NewBackend returns the backend at endpoint, which must satisfy ParseEndpoint. Every request carries headers.
 func NewBackend(network host.Network, endpoint string, headers map[string]string) (*Backend, error) {
-	target, err := url.Parse(endpoint)
-	if err != nil || target.Host == "" || target.User != nil {
-		target = &url.URL{}
+	target, err := ParseEndpoint(endpoint)
+	if err != nil {
+		return nil, err
 	}
 	backend := &Backend{headers: headers}
-	switch target.Scheme {
-	case "grpc", "grpcs":
-		security := insecure.NewCredentials()
-		if target.Scheme == "grpcs" {
-			security = credentials.NewTLS(nil)
-		}
-		reconnection := backoff.DefaultConfig
-		reconnection.MaxDelay = maxRetryDelay
-		dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := network.Dial(ctx, address)
-			if err == nil {
-				backend.lastSocket.Store(&socket)
-			}
-			return socket, err
-		}
-		backend.connection, err = grpc.NewClient("passthrough:///"+target.Host,
-			grpc.WithTransportCredentials(security), grpc.WithContextDialer(dialSocket),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: maxRetryDelay}))
-		return backend, err
-	case "http", "https":
-		if strings.Trim(target.Path, "/") == "" {
-			target.Path = "/v1/traces"
-		}
-		backend.url = target.String()
+	if !isGRPC(target) {
+		backend.urls.Store(new(listTraceURLs(target)))
 		backend.transport = &http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 				return network.Dial(ctx, address)
@@ -127,8 +106,23 @@ func NewBackend(network host.Network, endpoint string, headers map[string]string
 		}
 		return backend, nil
 	}
-	return nil, errors.New("the export endpoint is not SCHEME://HOST:PORT with scheme grpc, grpcs, http or https; " +
-		"credentials belong in an export header")
+	security := insecure.NewCredentials()
+	if target.Scheme == "grpcs" {
+		security = credentials.NewTLS(nil)
+	}
+	reconnection := backoff.DefaultConfig
+	reconnection.MaxDelay = maxRetryDelay
+	dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := network.Dial(ctx, address)
+		if err == nil {
+			backend.lastSocket.Store(&socket)
+		}
+		return socket, err
+	}
+	backend.connection, err = grpc.NewClient("passthrough:///"+target.Host,
+		grpc.WithTransportCredentials(security), grpc.WithContextDialer(dialSocket),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: maxRetryDelay}))
+	return backend, err
 }
 
 // Close closes the connections.
@@ -182,11 +176,25 @@ func (b *Backend) sendGRPC(ctx context.Context, request []byte) (*exportResponse
 	return response, err
 }
 
-func (b *Backend) sendHTTP(ctx context.Context, request []byte) (*exportResponse, error) {
+// sendHTTP posts request to the first of the URLs that exists.
+func (b *Backend) sendHTTP(ctx context.Context, request []byte) (response *exportResponse, err error) {
+	for _, target := range *b.urls.Load() {
+		response, err = b.postRequest(ctx, target, request)
+		if err == nil {
+			b.urls.Store(&[]*url.URL{target})
+		}
+		if !errors.Is(err, errNotFound) {
+			break
+		}
+	}
+	return response, err
+}
+
+func (b *Backend) postRequest(ctx context.Context, target *url.URL, request []byte) (*exportResponse, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { b.lastSocket.Store(&info.Conn) },
 	})
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, b.url, bytes.NewReader(request))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(request))
 	if err != nil {
 		return nil, err
 	}
@@ -209,12 +217,29 @@ func (b *Backend) sendHTTP(ctx context.Context, request []byte) (*exportResponse
 		return nil, fmt.Errorf("%w with HTTP status %d", errContentRejected, code)
 	case code == http.StatusInternalServerError:
 		return nil, fmt.Errorf("%w with HTTP status %d", errRejected, code)
+	case code == http.StatusNotFound:
+		return nil, fmt.Errorf("%w for the path %q", errNotFound, target.Path)
 	}
-	err = fmt.Errorf("the backend returned HTTP status %d", reply.StatusCode)
-	if seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After")); seconds > 0 {
-		err = throttlingError{error: err, retryAfter: time.Duration(seconds) * time.Second}
+	return nil, throttlingError{
+		error:      fmt.Errorf("the backend returned HTTP status %d for the path %q", reply.StatusCode, target.Path),
+		retryAfter: parseRetryAfter(reply.Header),
 	}
-	return nil, err
+}
+
+// parseRetryAfter returns the delay in the Retry-After field of header, or zero. A date is relative to the backend's
+// clock, if header has a Date.
+func parseRetryAfter(header http.Header) time.Duration {
+	retryAt, err := http.ParseTime(header.Get("Retry-After"))
+	if err != nil {
+		// The result is zero for an invalid number, and the maximum for one that is too large.
+		seconds, _ := strconv.ParseUint(header.Get("Retry-After"), 10, 32)
+		return time.Duration(seconds) * time.Second
+	}
+	now, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return max(retryAt.Sub(now), 0)
 }
 
 // decodeResponse fails unless body is an ExportTraceServiceResponse, because a server that is no OTLP endpoint can

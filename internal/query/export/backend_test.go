@@ -18,17 +18,56 @@ import (
 	"flowdedup/internal/testkit/simhost"
 )
 
-func TestRetryAfterIsRead(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Retry-After", "7")
-		writer.WriteHeader(http.StatusTooManyRequests)
-	}))
+func sendToHandler(t *testing.T, path string, requestCount int, handler http.HandlerFunc) (err error) {
+	server := httptest.NewServer(handler)
 	defer server.Close()
-	backend, err := NewBackend(host.NewSystemHost().Network, server.URL, nil)
+	backend, err := NewBackend(host.NewSystemHost().Network, server.URL+path, nil)
 	require.NoError(t, err)
 	defer backend.Close()
-	_, err = backend.sendRequest(t.Context(), nil)
-	require.Equal(t, 7*time.Second, getRetryAfter(err))
+	for range requestCount {
+		_, err = backend.sendRequest(t.Context(), nil)
+	}
+	return err
+}
+
+func TestRetryAfterIsRead(t *testing.T) {
+	for value, expected := range map[string]time.Duration{
+		"7": 7 * time.Second, "Sat, 01 Jan 2000 00:01:00 GMT": time.Minute, "Saturday, 01-Jan-00 00:00:09 GMT": 9 * time.Second,
+		"Fri, 31 Dec 1999 23:59:00 GMT": 0, "-1": 0, "soon": 0, "99999999999999999999": maxRetryAfter,
+	} {
+		err := sendToHandler(t, "", 1, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Date", "Sat, 01 Jan 2000 00:00:00 GMT")
+			writer.Header().Set("Retry-After", value)
+			writer.WriteHeader(http.StatusTooManyRequests)
+		})
+		require.Equal(t, expected, getRetryAfter(err), value)
+	}
+}
+
+func TestBaseURLGetsTheTracesPath(t *testing.T) {
+	for _, test := range []struct {
+		configuredPath string
+		// expectedPaths are those of two requests. The backend takes only the last.
+		expectedPaths []string
+	}{
+		{"", []string{"/v1/traces", "/v1/traces"}},
+		{"/", []string{"/v1/traces", "/v1/traces"}},
+		{"/otlp", []string{"/otlp", "/otlp/v1/traces", "/otlp/v1/traces"}},
+		{"/otlp/", []string{"/otlp/", "/otlp/v1/traces", "/otlp/v1/traces"}},
+		{"/otlp/v1/traces", []string{"/otlp/v1/traces", "/otlp/v1/traces"}},
+		{"/v2/trace/otlp", []string{"/v2/trace/otlp", "/v2/trace/otlp"}},
+	} {
+		var paths []string
+		err := sendToHandler(t, test.configuredPath, 2, func(writer http.ResponseWriter, request *http.Request) {
+			paths = append(paths, request.URL.Path)
+			if request.URL.Path != test.expectedPaths[len(test.expectedPaths)-1] {
+				writer.WriteHeader(http.StatusNotFound)
+			}
+		})
+		require.NoError(t, err)
+		require.Equal(t, test.expectedPaths, paths)
+	}
+	require.ErrorContains(t, sendToHandler(t, "/absent", 1, http.NotFound), `404 for the path "/absent/v1/traces"`)
 }
 
 func TestOnlyAnOTLPResponseAcknowledges(t *testing.T) {
@@ -44,7 +83,10 @@ func TestOnlyAnOTLPResponseAcknowledges(t *testing.T) {
 }
 
 func TestInvalidEndpointIsRefusedWithoutItsSecret(t *testing.T) {
-	for _, endpoint := range []string{"127.0.0.1:4317", "ftp://127.0.0.1", "https://user:secret@127.0.0.1"} {
+	for _, endpoint := range []string{
+		"127.0.0.1:4317", "ftp://127.0.0.1", "https://user:secret@127.0.0.1", "grpc://127.0.0.1", "http://127.0.0.1:70000",
+		"http://:4318",
+	} {
 		_, err := NewBackend(nil, endpoint, nil)
 		require.ErrorContains(t, err, "SCHEME://HOST:PORT")
 		require.NotContains(t, err.Error(), "secret")

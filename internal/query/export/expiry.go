@@ -21,45 +21,44 @@ type flushRequest struct {
 	expiringBefore model.Time
 	endSequence    uint64
 	// isDelegated has an entry for the sequence of each such addition. It is true if a later bucket retains the trace.
-	// That group sends it after the expiry, so an early selection would cause a duplicate.
+	// That group sends it after the expiry, so an early selection would cause a duplicate. It also has the delegated
+	// additions of earlier flushes that the export has not passed, as during a long wait for the backend.
 	isDelegated map[uint64]bool
-	// acknowledge is called once the worker has listed them.
-	acknowledge func()
 }
 
 // FlushExpiring returns when the export of shard, which this node leads, has passed or delegated the additions of the
 // buckets before expiringBefore, or when ctx ends. Those buckets must get no further additions.
 func (s *Service) FlushExpiring(ctx context.Context, shard model.Shard, expiringBefore model.Time) error {
 	w := s.workers[shard]
-	isDelegated, err := w.listExpiring(ctx, expiringBefore)
+	state, err := w.readState(ctx)
+	if err != nil {
+		return err
+	}
+	isDelegated, err := w.listExpiring(ctx, &state, expiringBefore)
 	if err != nil || len(isDelegated) == 0 {
 		return err
 	}
-	listContext, acknowledge := context.WithCancel(ctx)
-	defer acknowledge()
 	sequences := slices.Sorted(maps.Keys(isDelegated))
+	for sequence, wasDelegated := range w.getFlush().isDelegated {
+		if _, isListed := isDelegated[sequence]; wasDelegated && !isListed && !state.HasExportPassed(sequence) {
+			isDelegated[sequence] = true
+		}
+	}
 	w.flush.Store(&flushRequest{
 		expiringBefore: expiringBefore, endSequence: slices.Max(sequences) + 1, isDelegated: isDelegated,
-		acknowledge: acknowledge,
 	})
-	hasPassedAll := func(state *registry.ShardState) bool {
-		sequences = slices.DeleteFunc(sequences, state.HasExportPassed)
+	return w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+		sequences = slices.DeleteFunc(sequences, func(sequence uint64) bool {
+			return isDelegated[sequence] || state.HasExportPassed(sequence)
+		})
 		return len(sequences) == 0
-	}
-	// An addition that expires before it is listed would count as an expired trace.
-	if err := w.shard.WaitUntil(listContext, hasPassedAll); listContext.Err() == nil {
-		return err
-	}
-	sequences = slices.DeleteFunc(sequences, func(sequence uint64) bool { return isDelegated[sequence] })
-	return w.shard.WaitUntil(ctx, hasPassedAll)
+	})
 }
 
 // listExpiring returns flushRequest.isDelegated for the additions after the cursor. It is safe for concurrent use.
-func (w *worker) listExpiring(ctx context.Context, expiringBefore model.Time) (map[uint64]bool, error) {
-	state, err := w.readState(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (w *worker) listExpiring(
+	ctx context.Context, state *registry.ShardState, expiringBefore model.Time,
+) (map[uint64]bool, error) {
 	if state.NextSequence-state.ExportCursor > maxScannedAdditions {
 		return map[uint64]bool{state.ExportCursor: false, state.NextSequence - 1: false}, nil
 	}
@@ -93,7 +92,7 @@ func (w *worker) getFlush() flushRequest {
 	if request := w.flush.Load(); request != nil {
 		return *request
 	}
-	return flushRequest{acknowledge: func() {}}
+	return flushRequest{}
 }
 
 // resolveUnsettled selects among the unsettled traces of pending those that have settled since, or that expire. It
@@ -102,17 +101,14 @@ func (w *worker) resolveUnsettled(ctx context.Context) error {
 	flush, state, now := w.getFlush(), w.config.Metadata.GetState(), w.config.Metadata.GetTime()
 	isFlushBlocked := len(w.pending) >= maxPendingTraces && w.nextSequence < flush.endSequence
 	isDue := func(trace *pendingTrace) bool {
-		return trace.isUnsettled && (isFlushBlocked || !trace.isDelegated &&
+		return trace.isUnsettled && (isFlushBlocked || !flush.isDelegated[trace.Sequence] &&
 			(trace.Member.Record.Bucket < flush.expiringBefore || isSettled(&trace.Addition, state, now)))
 	}
 	var additions []registry.Addition
 	for _, trace := range w.pending {
-		if trace.isDelegated = trace.isDelegated || flush.isDelegated[trace.Sequence]; isDue(trace) {
+		if isDue(trace) {
 			additions = append(additions, trace.Addition)
 		}
-	}
-	if w.nextSequence >= flush.endSequence {
-		flush.acknowledge()
 	}
 	if len(additions) == 0 {
 		return nil

@@ -74,7 +74,7 @@ type Service struct {
 	// which it had rejected alone.
 	acceptedCount, reversalCount atomic.Uint64
 
-	sentTraces, failures, rejectedSpans, rejectedTraces, expiredTraces prometheus.Counter
+	sentTraces, failures, rejectedSpans, rejectedTraces, expiredMemberships prometheus.Counter
 }
 
 // New returns a Service that owns config.Backend.
@@ -87,8 +87,8 @@ func New(config Config) *Service {
 		rejectedSpans: factory.NewCounter("rejected_spans_total",
 			"Spans that the backend rejected through partial success."),
 		rejectedTraces: factory.NewCounter("rejected_traces_total", "Skipped traces that the backend kept rejecting."),
-		expiredTraces: factory.NewCounter("expired_traces_total",
-			"Traces that retention removed before they were exported."),
+		expiredMemberships: factory.NewCounter("expired_memberships_total",
+			"Memberships of traces that retention removed before the export had sent them or left them to another group."),
 	}
 	for id, shard := range config.Registry.ListShards() {
 		s.workers = append(s.workers, &worker{Service: s, id: model.Shard(id), shard: shard})
@@ -224,9 +224,7 @@ func (w *worker) exportBatch(ctx context.Context) error {
 	if err := w.resolveStandbys(ctx, state.ExpiredBefore); err != nil {
 		return err
 	}
-	if err := w.resolveExpired(ctx, state.ExpiredBefore); err != nil {
-		return err
-	}
+	w.removeExpired(state.ExpiredBefore)
 	if err = w.sendQueued(ctx); err == nil {
 		err = w.retryDeferred(ctx)
 	}
@@ -286,5 +284,5 @@ func (w *worker) recordSkips(skips metadata.ExportSkips) {
 	w.publishedSkips.Store(new(w.skips))
 	w.rejectedTraces.Add(float64(skips.RejectedTraces))
 	w.rejectedSpans.Add(float64(skips.RejectedSpans))
-	w.expiredTraces.Add(float64(skips.ExpiredTraces))
+	w.expiredMemberships.Add(float64(skips.ExpiredMemberships))
 }

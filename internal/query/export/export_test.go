@@ -1,7 +1,6 @@
 package export
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -20,7 +19,6 @@ import (
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
-	"flowdedup/test/knownissues"
 )
 
 var failureReplies = map[string]reply{
@@ -147,7 +145,7 @@ func TestNewLeaderCountsNoDeliveredTraceAsExpired(t *testing.T) {
 			f.state.ExpiredBefore = 2
 			f.endTerm()
 		})
-		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{ExpiredTraces: 1})
+		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{ExpiredMemberships: 1})
 	})
 }
 
@@ -196,15 +194,15 @@ func TestBacklogPassesSizeAndRateLimitsWithoutDuplicates(t *testing.T) {
 	}
 }
 
-func TestExpiredTraceCountsOnceUnlessAnotherGroupRetainsIt(t *testing.T) {
+func TestEachUnsentMembershipCountsWhenItExpires(t *testing.T) {
 	isFailing := func(_ []string, elapsed time.Duration) bool { return elapsed < 2*time.Minute }
 	runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 1}, Trace: f.storeTrace("expired")}, false)
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}, false)
 		time.Sleep(time.Minute)
 		f.updateStore(func() { f.state.ExpiredBefore = 2 })
-		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredTraces: 1})
-		require.InDelta(f.t, 1, testutil.ToFloat64(f.service.expiredTraces), 0)
+		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredMemberships: 3})
+		require.InDelta(f.t, 3, testutil.ToFloat64(f.service.expiredMemberships), 0)
 	})
 }
 
@@ -229,19 +227,17 @@ func TestUnselectedGroupThatExpiresLaterIsNoProofOfDelivery(t *testing.T) {
 			f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key}, false)
 			f.updateStore(func() { f.remoteCursor, f.isRemoteExpiryDelayed = 1, true })
 			time.Sleep(3 * time.Minute)
-			var skips metadata.ExportSkips
 			f.updateStore(func() {
 				if f.state.ExpiredBefore = 2; hasNewLeader {
 					f.endTerm()
-					skips.ExpiredTraces = 1 // passExpired counts an addition that the leader has never listed.
 				}
 			})
-			f.requireResult(map[string]int{"retained": 1}, skips)
+			f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredMemberships: 1})
 		})
 	}
 }
 
-func TestUnlistedAdditionIsNotCountedIfAnotherGroupDeliversItsTrace(t *testing.T) {
+func TestUnlistedMembershipCountsLikeAListedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		recoveryTime := time.Now().Add(2 * time.Minute)
 		f := startFixture(t, "http", func([]string, int) reply {
@@ -254,15 +250,7 @@ func TestUnlistedAdditionIsNotCountedIfAnotherGroupDeliversItsTrace(t *testing.T
 		time.Sleep(time.Minute)
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}, false)
 		f.updateStore(func() { f.state.ExpiredBefore = 2 })
-		time.Sleep(10 * time.Minute)
-		require.Equal(t, map[string]int{"retained": 1}, f.getDeliveries())
-		count := f.service.GetStatus().Skips.ExpiredTraces
-		require.GreaterOrEqual(t, count, uint64(maxPendingTraces))
-		var failure error
-		if count > maxPendingTraces {
-			failure = fmt.Errorf("%d traces count as expired, expected %d", count, maxPendingTraces)
-		}
-		knownissues.ExpectFailure(t, failure)
+		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredMemberships: maxPendingTraces + 1})
 	})
 }
 

@@ -29,8 +29,6 @@ type pendingTrace struct {
 	standby *standby
 	// isUnsettled is true if a flush has listed the addition before it has settled. It is not selected yet.
 	isUnsettled bool
-	// isDelegated is flushRequest.isDelegated. If the trace is never sent, the other group counts it.
-	isDelegated bool
 }
 
 func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart == t.partCount }
@@ -86,37 +84,31 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 	return nil
 }
 
-// passExpired raises nextSequence to end, over additions that have expired before they were listed. Each unfinished one
-// counts as a trace, because it is unknown whether it would have been selected.
+// passExpired raises nextSequence to end, over additions that have expired before they were listed.
 func (w *worker) passExpired(state *registry.ShardState, end uint64) {
-	finishedCount := state.ExportedRanges.CountSequences(w.nextSequence, end)
-	w.recordSkips(metadata.ExportSkips{ExpiredTraces: end - w.nextSequence - finishedCount})
-	w.nextSequence = end
+	isDelegated := w.getFlush().isDelegated
+	var skips metadata.ExportSkips
+	for ; w.nextSequence < end; w.nextSequence++ {
+		if !isDelegated[w.nextSequence] && !state.HasExportPassed(w.nextSequence) {
+			skips.ExpiredMemberships++
+		}
+	}
+	w.recordSkips(skips)
 }
 
-// resolveExpired removes the pending traces whose groups have expired. It counts those that no other group retains.
-func (w *worker) resolveExpired(ctx context.Context, expiredBefore model.Time) error {
-	isExpired := func(trace *pendingTrace) bool { return trace.Member.Record.Bucket < expiredBefore }
-	var ids []model.TraceID
-	for _, trace := range w.pending {
-		if isExpired(trace) {
-			ids = append(ids, trace.Member.Trace.ID)
-		}
-	}
-	preferred, err := w.findPreferred(ctx, ids, expiredBefore)
-	if err != nil {
-		return err
-	}
+// removeExpired removes the pending traces whose groups have expired. It counts them as passExpired does, except those
+// that count as rejected.
+func (w *worker) removeExpired(expiredBefore model.Time) {
+	isDelegated := w.getFlush().isDelegated
 	var skips metadata.ExportSkips
 	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
-		_, isRetained := preferred[trace.Member.Trace]
-		if isExpired(trace) && !isRetained && trace.lastSkip == nil && trace.standby == nil && !trace.isDelegated {
-			skips.ExpiredTraces++
+		isExpired := trace.Member.Record.Bucket < expiredBefore
+		if isExpired && trace.lastSkip == nil && !isDelegated[trace.Sequence] {
+			skips.ExpiredMemberships++
 		}
-		return isExpired(trace)
+		return isExpired
 	})
 	w.recordSkips(skips)
-	return nil
 }
 
 // removeFinished counts the delivered traces, and updates pendingSince.

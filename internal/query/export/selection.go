@@ -52,7 +52,7 @@ func (w *worker) selectAdditions(
 	}
 	var selected []*pendingTrace
 	for _, addition := range additions {
-		// The lookup omits an addition that has expired since it was listed. resolveExpired handles it.
+		// The lookup omits an addition that has expired since it was listed. removeExpired handles it.
 		other, isRetained := preferred[addition.Member.Trace]
 		if addition.IsRepresentative || !isRetained || other.Member == addition.Member ||
 			isPreferred(registry.Membership{Member: addition.Member, StoredAt: addition.StoredAt}, other) {

@@ -79,7 +79,7 @@ func (w *worker) resolveStandbys(ctx context.Context, ownExpiredBefore model.Tim
 	for _, shard := range shards {
 		for _, trace := range byShard[shard] {
 			switch state := trace.standby; {
-			case trace.Member.Record.Bucket < expiredBefore: // resolveExpired removes it.
+			case trace.Member.Record.Bucket < expiredBefore: // removeExpired removes it.
 			case state.awaited.Record.Bucket < expiredBefore:
 				isResolved[trace], unassigned = true, append(unassigned, trace.Addition)
 			case hasPassed[trace]:
