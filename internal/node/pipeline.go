@@ -237,6 +237,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		Partitions:       assembler.Partitions,
 		Checkpoints:      assembler.Checkpoints,
 		Shards:           p.materializer.ListProgress(),
+		LinkBacklog:      p.materializer.GetLinkBacklog(),
 		LossyBuckets:     p.registry.ListLossyBuckets(),
 		ExpiredBefore:    p.registry.ListExpiryTimes(),
 

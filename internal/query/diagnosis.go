@@ -168,6 +168,20 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 			cluster.DecisionLag.Round(time.Second), stage.Name, stage.Node)
 	}
 	addOverdueBucket(status, cluster, state)
+	addLinkBacklog(status, cluster)
+}
+
+func addLinkBacklog(status *api.Status, cluster *metadata.ClusterStatus) {
+	var backlog time.Duration
+	for _, node := range cluster.Nodes {
+		if !node.Member.IsDown {
+			backlog = max(backlog, node.Status.LinkBacklog)
+		}
+	}
+	if backlog > 0 {
+		addProblem(status, "Add nodes with `flowdedup serve`, or lower `--max-bucket-linked-traces` with `flowdedup config set`.",
+			"Link groups are %s behind their representatives, which delays the sealing of buckets.", backlog.Round(time.Second))
+	}
 }
 
 // addOverdueBucket reports the oldest unsealed bucket if it is past its deadline, and no other problem explains that.

@@ -48,6 +48,11 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		`^degraded .*damaged or unreadable blocks`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{DamagedCount: 1}}}},
 		},
+		`^delayed .*Link groups are 1m10s behind.*max-bucket-linked-traces`: {
+			cluster: metadata.ClusterStatus{
+				Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{LinkBacklog: 70 * time.Second}}},
+			},
+		},
 		`^delayed .*an OTLP port is full.*RLIMIT_NOFILE`: {
 			cluster: metadata.ClusterStatus{Nodes: []metadata.MemberStatus{{Status: metadata.NodeStatus{HasFullPort: true}}}},
 		},

@@ -73,6 +73,8 @@ type NodeStatus struct {
 	Checkpoints []CheckpointRange `cbor:",omitempty"`
 	// Shards covers the shards that the node leads. Other replicas may be included.
 	Shards []ShardProgress `cbor:",omitempty"`
+	// LinkBacklog is the largest backlog of links in the shards that the node leads, or zero while they are on schedule.
+	LinkBacklog time.Duration `cbor:",omitempty"`
 	// LossyBuckets has an entry for each shard that the node leads: the retained buckets in which it found data missing.
 	LossyBuckets map[model.Shard][]model.TimeRange `cbor:",omitempty"`
 	// StreamEnds has the last committed extent of each open stream that the node writes.

@@ -27,6 +27,8 @@ type fixture struct {
 	metrics  []*prometheus.Registry
 	// replicas has shard 0 of each process that was started.
 	replicas []*registry.Shard
+	// services has the materializer of each process that was started.
+	services []*materialize.Service
 	// lag is the time from the close of an interval's last window to its report.
 	lag model.Time
 	// shardDelay is the time between the reports to successive shards.
@@ -40,12 +42,14 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
 		metrics := prometheus.NewRegistry()
 		f.metrics, f.replicas = append(f.metrics, metrics), append(f.replicas, service.ListShards()[0])
-		instance.Go(materialize.New(materialize.Config{
+		materializer := materialize.New(materialize.Config{
 			ObserveTrace: p.observeTrace,
 			Registry:     service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 			FlushExport: p.flushExport, ShapeIndexBudget: p.shapeIndexBudget,
-		}).Run)
+		})
+		f.services = append(f.services, materializer)
+		instance.Go(materializer.Run)
 	})
 	return f
 }

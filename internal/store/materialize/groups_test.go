@@ -116,6 +116,28 @@ func TestBlockedGroupDelaysNoRepresentative(t *testing.T) {
 	})
 }
 
+func TestBacklogOfLinksIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPipeline(1, []*trace{newTrace(0, 0, 0), newTrace(1, 0, 2, 0)})
+		p.blockedID = makeID(0)
+		f := startFixture(t, 1, p)
+		getBacklogAt := func(offset model.Time) (backlog time.Duration) {
+			for f.reported < origin+offset {
+				f.reportInterval()
+				time.Sleep(interval.Sub(0))
+			}
+			for _, service := range f.services {
+				backlog = max(backlog, service.GetLinkBacklog())
+			}
+			return backlog
+		}
+		require.Zero(t, getBacklogAt(20_000))
+		require.Equal(t, time.Minute, getBacklogAt(60_000))
+		close(p.unblocked)
+		require.Zero(t, getBacklogAt(65_000))
+	})
+}
+
 func TestDelayedShapeKeepsItsReach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Trace 3 is within reach over 1 and 2, but not over the much later trace 4, which also links to 2.

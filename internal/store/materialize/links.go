@@ -24,6 +24,16 @@ func (s *Service) AreLinksBehind() bool {
 	return s.config.Registry.GetLinkLag() > (intervalsPerScan+1)*s.settings.ReportInterval+linkLagTolerance
 }
 
+// GetLinkBacklog returns metadata.NodeStatus.LinkBacklog. It does not block.
+func (s *Service) GetLinkBacklog() time.Duration {
+	// The tasks of a step have its start as their anchor, and should be finished when the next step is due.
+	lag := s.config.Registry.GetLinkTaskLag()
+	if lag <= (2*intervalsPerScan+1)*s.settings.ReportInterval+linkLagTolerance {
+		return 0
+	}
+	return lag
+}
+
 // linkWorker grows the groups of one shard. It is their only writer: if another has committed, its
 // next commit fails on the version.
 type linkWorker struct {

@@ -99,6 +99,16 @@ func (s *Service) GetLinkLag() (lag time.Duration) {
 	return lag
 }
 
+// GetLinkTaskLag is GetLinkLag for the oldest links that are not followed yet, also those before the link cursor.
+func (s *Service) GetLinkTaskLag() (lag time.Duration) {
+	for _, state := range s.listLeaderStates() {
+		heads := &state.QueueHeads
+		oldest := min(state.LinkCursor, heads[CompleteRepresentatives], heads[DirectLinks], heads[IndirectLinks])
+		lag = max(lag, state.Progress.CompleteCursor.Sub(oldest))
+	}
+	return lag
+}
+
 func (s *Service) listLeaderStates() (states []ShardState) {
 	for _, shard := range s.shards {
 		if shard.group.GetStatus().IsLeader {
