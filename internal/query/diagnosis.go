@@ -179,7 +179,7 @@ func addLinkBacklog(status *api.Status, cluster *metadata.ClusterStatus) {
 		}
 	}
 	if backlog > 0 {
-		addProblem(status, "Add nodes with `flowdedup serve`, or lower `--max-bucket-linked-traces` with `flowdedup config set`.",
+		addProblem(status, "Add nodes with `flowdedup serve`, or lower `flowdedup config set --max-bucket-linked-traces`.",
 			"Link groups are %s behind their representatives, which delays the sealing of buckets.", backlog.Round(time.Second))
 	}
 }

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"archive/zip"
 	"flag"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,7 +59,7 @@ func writeWaitingLinks(t *testing.T) {
 	c := startCluster(t, nil)
 	start := time.Now().Truncate(bucket).Add(bucket)
 	for index, step := range []struct {
-		offsetSeconds time.Duration
+		offsetSeconds int
 		numbers       []int
 	}{
 		{0, []int{oldTarget, oldMember}},
@@ -68,7 +69,7 @@ func writeWaitingLinks(t *testing.T) {
 		{110, []int{deferredSource, repeatedSource}},
 	} {
 		// An unlinked trace is the representative of the repeats.
-		time.Sleep(time.Until(start.Add(step.offsetSeconds * time.Second)))
+		time.Sleep(time.Until(start.Add(time.Duration(step.offsetSeconds) * time.Second)))
 		c.SendSpans(listWaitingSpans(firstUnlinkedRepeat + index)...)
 		time.Sleep(2 * time.Second)
 		c.SendSpans(listWaitingSpans(step.numbers...)...)
@@ -94,9 +95,7 @@ func TestWaitingLinksOfFormatVersion5JoinTheirGroups(t *testing.T) {
 		c := startCluster(t, archive)
 		records := map[string]*api.Record{}
 		for _, sealed := range c.WaitUntilSealed(time.Now()) {
-			for name, record := range c.ReadRecords(sealed) {
-				records[name] = record
-			}
+			maps.Copy(records, c.ReadRecords(sealed))
 		}
 		for name, numbers := range map[string][]int{
 			"old target":      {oldTarget, oldMember, pendingSource, earlierNeighbor, laterNeighbor, memberSource},

@@ -32,8 +32,9 @@ func sendToHandler(t *testing.T, path string, requestCount int, handler http.Han
 
 func TestRetryAfterIsRead(t *testing.T) {
 	for value, expected := range map[string]time.Duration{
-		"7": 7 * time.Second, "Sat, 01 Jan 2000 00:01:00 GMT": time.Minute, "Saturday, 01-Jan-00 00:00:09 GMT": 9 * time.Second,
-		"Fri, 31 Dec 1999 23:59:00 GMT": 0, "-1": 0, "soon": 0, "99999999999999999999": maxRetryAfter,
+		"7": 7 * time.Second, "Sat, 01 Jan 2000 00:01:00 GMT": time.Minute,
+		"Saturday, 01-Jan-00 00:00:09 GMT": 9 * time.Second, "Fri, 31 Dec 1999 23:59:00 GMT": 0,
+		"-1": 0, "soon": 0, "99999999999999999999": maxRetryAfter,
 	} {
 		err := sendToHandler(t, "", 1, func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Date", "Sat, 01 Jan 2000 00:00:00 GMT")

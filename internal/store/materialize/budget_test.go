@@ -55,7 +55,7 @@ func (f *fixture) checkGuaranteedMembers() (furtherCount int) {
 		require.Equal(f.t, len(members) < len(distances), group.IsTruncated)
 		for key, distance := range distances {
 			isGuaranteed := distance <= 1 || len(distances) <= 1000 || distance == 2 && len(members) < 1000
-			require.True(f.t, members[key] || !isGuaranteed, "a group of %d lacks a trace at distance %d", len(members), distance)
+			require.True(f.t, members[key] || !isGuaranteed, "a group of %d lacks distance %d", len(members), distance)
 			if members[key] && distance > 2 && len(distances) > 1000 {
 				furtherCount++
 			}

@@ -69,8 +69,8 @@ type lateMarker struct {
 func (m *lateMarker) advanceCursor(ctx context.Context) error {
 	var traces []model.TraceKey
 	dueStarts := model.TimeRange{From: m.cursor.Add(-m.gap)}
-	// A provisional member becomes an addition when its link is followed, which can be after it is due. One snapshot has it
-	// as either.
+	// A provisional member becomes an addition when its link is followed, which can be after it is due. One snapshot
+	// has it as either.
 	err := m.shard.Read(func(snapshot *registry.Snapshot) {
 		m.cursor = max(m.cursor, snapshot.State.Progress.Cursor)
 		dueStarts.To = m.cursor.Add(-m.gap)

@@ -87,8 +87,8 @@ func (t *traversal) addMember(added addition, candidate *neighbor) {
 }
 
 func (a *addition) isContinuedBy(next *addition, number int) bool {
-	return a.group == next.group && a.to == number && a.anchor == next.anchor &&
-		a.queue == next.queue && a.isBudgeted == next.isBudgeted && a.isGuaranteed == next.isGuaranteed && a.isLeaf == next.isLeaf
+	return a.group == next.group && a.to == number && a.anchor == next.anchor && a.queue == next.queue &&
+		a.isBudgeted == next.isBudgeted && a.isGuaranteed == next.isGuaranteed && a.isLeaf == next.isLeaf
 }
 
 // planWatch makes the group of record take the windows of target that open until deadline, as links of queue.

@@ -14,11 +14,11 @@ func (s *Snapshot) SelectDirectMembers(
 ) []bool {
 	isDirect := make([]bool, len(members))
 	// The links of a representative appear at the member count 1. See also CancelAbandonedLinks.
-	s.visitRows(len(members), func(index int) key { return getUnresolvedKey(members[index].Record, members[index].Trace.ID) },
-		func(index int, versions []byte) {
-			row := decoder{data: versions}
-			isDirect[index] = row.readInteger() == 1 && (!row.hasMore() || row.readInteger() > 1)
-		})
+	getKey := func(index int) key { return getUnresolvedKey(members[index].Record, members[index].Trace.ID) }
+	s.visitRows(len(members), getKey, func(index int, versions []byte) {
+		row := decoder{data: versions}
+		isDirect[index] = row.readInteger() == 1 && (!row.hasMore() || row.readInteger() > 1)
+	})
 	var traces []model.TraceKey
 	positions := map[model.TraceKey]int{}
 	for index, member := range members {

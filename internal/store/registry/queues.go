@@ -94,7 +94,8 @@ const SecondLinks = IndirectLinks + secondLinksFlag
 
 // NewLinkTask returns a task without members for links of queue: DirectLinks, SecondLinks or IndirectLinks.
 func NewLinkTask(queue Queue, anchor model.Time, action Action) Task {
-	return Task{ID: TaskID{Queue: queue &^ secondLinksFlag, Anchor: anchor}, Action: action | Action(queue&secondLinksFlag)}
+	id := TaskID{Queue: queue &^ secondLinksFlag, Anchor: anchor}
+	return Task{ID: id, Action: action | Action(queue&secondLinksFlag)}
 }
 
 // GetLinkWork returns the queue and the action that NewLinkTask was given.
