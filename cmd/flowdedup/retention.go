@@ -35,9 +35,8 @@ func describeDeletion(ctx context.Context, client *api.Client, retention api.Dur
 	switch {
 	case len(buckets) > 0:
 		// The bound is not exact, because the cluster's downtime ages no bucket.
-		return fmt.Sprintf("A retention of %v permanently deletes up to %d records in %d buckets, from %s to %s.",
-			retention, recordCount, len(buckets),
-			api.FormatTime(buckets[0].Start), api.FormatTime(buckets[len(buckets)-1].End)), nil
+		return fmt.Sprintf("A retention of %v permanently deletes the buckets from %s to %s. Records: up to %d.", retention,
+			api.FormatTime(buckets[0].Start), api.FormatTime(buckets[len(buckets)-1].End), recordCount), nil
 	case retention < config.Retention:
 		return fmt.Sprintf("A retention of %v instead of %v deletes no record now, but all of them earlier.",
 			retention, config.Retention), nil

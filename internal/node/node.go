@@ -64,7 +64,7 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func (n *Node) runComponents(ctx context.Context, storeID uint64) error {
-	n.process = model.Process{Node: n.ID, StoreID: storeID, Incarnation: rand.Uint64()}
+	n.process = model.Process{Node: n.ID, StoreID: storeID, RunID: rand.Uint64()}
 	peerListener, apiListener, err := n.openListeners(n.getPeerNetwork(), n.Listen.Peer, n.Listen.API)
 	if err != nil {
 		return err

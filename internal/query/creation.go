@@ -15,11 +15,11 @@ const joinTimeout = 5 * time.Second
 
 func (h *Handler) createCluster(request *http.Request, output *responseStream) error {
 	err := h.config.Metadata.CreateCluster(request.Context())
-	if errors.Is(err, metadata.ErrClusterExists) {
+	switch {
+	case errors.Is(err, metadata.ErrClusterExists):
 		return newError(http.StatusConflict, "%v", err)
-	}
-	if err != nil {
-		return err
+	case err != nil:
+		return newError(getStatusCode(err), "%v", err)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), joinTimeout)
 	defer cancel()

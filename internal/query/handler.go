@@ -186,7 +186,8 @@ func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, 
 	default:
 		if code == http.StatusServiceUnavailable {
 			writer.Header().Set("Retry-After", "1")
-			if !errors.Is(err, readbudget.ErrExhausted) {
+			_, isExplained := errors.AsType[*api.Error](err)
+			if !isExplained && !errors.Is(err, readbudget.ErrExhausted) {
 				err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
 			}
 		}

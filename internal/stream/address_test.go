@@ -20,7 +20,7 @@ func TestNodeAtAHoldersAddressDoesNotAnswerForIt(t *testing.T) {
 			c.writer.Machine, c.follower.Machine = c.follower.Machine, c.writer.Machine
 			c.writer.replaceDisk()
 			// The follower has restarted once, so the writer asks it for its part of an open stream.
-			c.follower.process.Incarnation++
+			c.follower.process.RunID++
 			c.metadata.updateState(func(state *metadata.State) {
 				member := *state.Members[c.follower.process.Node]
 				member.Process = c.follower.process

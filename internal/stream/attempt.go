@@ -55,7 +55,7 @@ func (s *Service) startAttempt(
 		finishCopy(err)
 	})
 	s.tasks.Go(func() {
-		request := &appendRequest{Key: key, Incarnation: stream.follower.Process.Incarnation, Offset: offset}
+		request := &appendRequest{Key: key, RunID: stream.follower.Process.RunID, Offset: offset}
 		request.Parts = [][]byte{block}
 		response, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.GetPeer(), request)
 		if err == nil && arrivals != nil {

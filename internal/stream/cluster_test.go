@@ -80,7 +80,7 @@ func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
 }
 
 func (c *testCluster) startNode(node *testNode) {
-	node.process.Incarnation++
+	node.process.RunID++
 	id := node.process.Node
 	machine, logger, address := node.Start(), slog.New(slog.DiscardHandler), node.String()+":1"
 	c.metadata.updateState(func(state *metadata.State) {

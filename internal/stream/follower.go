@@ -32,9 +32,9 @@ type probeResponse struct {
 type appendRequest struct {
 	transport.Attachment
 	epochlog.Key
-	// Incarnation identifies the follower process that the stream is bound to.
-	Incarnation uint64
-	Offset      int64
+	// RunID identifies the follower process that the stream is bound to.
+	RunID  uint64 `cbor:"Incarnation"`
+	Offset int64
 }
 
 // appendResponse bounds the follower's cluster time after it has synced the block.
@@ -44,10 +44,10 @@ type appendResponse struct{ Earliest, Latest model.Time }
 // is one, is the index of IndexEpoch.
 type publishRequest struct {
 	transport.Attachment
-	Stream      model.StreamID
-	Incarnation uint64
-	Through     model.Epoch
-	IndexEpoch  model.Epoch
+	Stream     model.StreamID
+	RunID      uint64 `cbor:"Incarnation"`
+	Through    model.Epoch
+	IndexEpoch model.Epoch
 }
 
 // probeNode also tests the connection of lane, which may still lead to a machine that has rebooted.
@@ -71,7 +71,7 @@ func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse
 func (s *Service) checkSpace() error { return s.checkCopySpace(0, true) }
 
 func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*appendResponse, error) {
-	err := s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
+	err := s.updateFollowedReplica(request.Stream, request.RunID, func(followed *replica) error {
 		now := s.config.Catalog.GetTime()
 		if start := s.config.Catalog.GetState().Settings.GetEpochStart(request.Epoch); now.Sub(start).Abs() > maxArrivalSkew {
 			return fmt.Errorf("block is stamped %v, but the follower's cluster time is %v", start, now)
@@ -93,7 +93,7 @@ func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*appe
 }
 
 func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*transport.Empty, error) {
-	return &transport.Empty{}, s.updateFollowedReplica(request.Stream, request.Incarnation, func(followed *replica) error {
+	return &transport.Empty{}, s.updateFollowedReplica(request.Stream, request.RunID, func(followed *replica) error {
 		if len(request.Data) > 0 {
 			key := epochlog.Key{Stream: request.Stream, Epoch: request.IndexEpoch}
 			if err := s.store.WriteIndex(key, request.Data); err != nil {
@@ -105,8 +105,8 @@ func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*tr
 }
 
 // updateFollowedReplica runs update on a running replica, and stops the replica if update fails.
-func (s *Service) updateFollowedReplica(id model.StreamID, incarnation uint64, update func(*replica) error) error {
-	if incarnation != s.config.Process.Incarnation {
+func (s *Service) updateFollowedReplica(id model.StreamID, runID uint64, update func(*replica) error) error {
+	if runID != s.config.Process.RunID {
 		return fmt.Errorf("follower has restarted since stream %d was opened", id)
 	}
 	followed, err := s.replicas.getReplica(id)

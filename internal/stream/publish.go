@@ -95,7 +95,7 @@ func (s *Service) publishEpoch(closed closedEpoch, backlogs map[*outputStream][]
 }
 
 func (s *Service) publishStream(stream *outputStream, next publication) {
-	request := &publishRequest{Stream: stream.id, Incarnation: stream.follower.Process.Incarnation, Through: next.through}
+	request := &publishRequest{Stream: stream.id, RunID: stream.follower.Process.RunID, Through: next.through}
 	if log := next.log; log != nil && log.size > 0 && !log.hasMixedRules {
 		request.IndexEpoch, request.Parts = log.epoch, [][]byte{s.buildIndex(stream.id, log)}
 	}

@@ -79,8 +79,8 @@ type outgoingMessage struct {
 type peerState struct {
 	node    model.NodeID
 	address string
-	// incarnation is that of the peer's latest probe. incomingToken changes with it.
-	incarnation   uint64
+	// runID is that of the peer's latest probe. incomingToken changes with it.
+	runID         uint64
 	incomingToken uint64
 	outgoingToken atomic.Uint64
 	control, bulk outbox

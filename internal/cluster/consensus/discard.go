@@ -14,10 +14,10 @@ var (
 	errMessageFenced    = errors.New("the message precedes the discard of a replica")
 )
 
-// newProbeRequest returns a request with another incarnation in each fencing epoch.
+// newProbeRequest returns a request with another run ID in each fencing epoch.
 func (s *Service) newProbeRequest(group GroupID) *probeRequest {
 	process := s.config.Process
-	process.Incarnation += s.fencingEpoch.Load() << 32
+	process.RunID += s.fencingEpoch.Load() << 32
 	return &probeRequest{Group: group, From: process, FromAddress: s.config.Address}
 }
 

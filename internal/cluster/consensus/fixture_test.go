@@ -108,7 +108,7 @@ func newFixture(t testing.TB, seed uint64, nodeCount int) *fixture {
 	f.placement = consensus.Placement{Founders: founders, Desired: founders, GetOverlap: getZoneOverlap}
 	for _, founder := range founders {
 		f.placement.FoundingProcesses = append(f.placement.FoundingProcesses,
-			model.Process{Node: founder.Node, StoreID: founder.StoreID, Incarnation: 1})
+			model.Process{Node: founder.Node, StoreID: founder.StoreID, RunID: 1})
 	}
 	f.Cluster = consensustest.NewCluster(t, seed, nodeCount, f.setUpInstance)
 	f.transport = transport.New(f.World.GetMachine("client").Start().Network, f.Nodes[0].GetInstance().Logger)

@@ -52,8 +52,8 @@ type probeResponse struct {
 func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
 	return callEventLoop(ctx, s, func(reply func(*probeResponse, error)) {
 		peer := s.getPeer(request.From.Node)
-		if peer.address = request.FromAddress; peer.incarnation != request.From.Incarnation {
-			peer.incarnation, peer.incomingToken = request.From.Incarnation, rand.Uint64()
+		if peer.address = request.FromAddress; peer.runID != request.From.RunID {
+			peer.runID, peer.incomingToken = request.From.RunID, rand.Uint64()
 		}
 		group, err := s.getLoadedGroup(request.Group)
 		if err != nil {

@@ -75,7 +75,7 @@ func runClusterTest(t *testing.T, nodeCount int, test func(*testCluster)) {
 
 func (n *testNode) start() {
 	t := n.cluster
-	n.self.Process.Incarnation++
+	n.self.Process.RunID++
 	system := n.server.Start()
 	if n.editHost != nil {
 		n.editHost(&system)

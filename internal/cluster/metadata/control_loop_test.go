@@ -30,7 +30,7 @@ type controlLoop struct {
 func newTestMember(index int) *Member {
 	name := fmt.Sprintf("node%d", index)
 	return &Member{
-		Process: model.Process{Node: model.NodeID(name), StoreID: uint64(index + 1), Incarnation: 1},
+		Process: model.Process{Node: model.NodeID(name), StoreID: uint64(index + 1), RunID: 1},
 		Address: name + ":1", Machine: name,
 	}
 }

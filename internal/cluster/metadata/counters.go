@@ -14,10 +14,10 @@ const counterPollTimeout = 400 * time.Millisecond
 // counterRecord holds the totals of one node.
 type counterRecord struct {
 	_ struct{} `cbor:",toarray"`
-	// Current belongs to the process with Incarnation, and Earlier to the processes before it.
-	Incarnation uint64
-	Current     Counters
-	Earlier     Counters
+	// Current belongs to the process with RunID, and Earlier to the processes before it.
+	RunID   uint64
+	Current Counters
+	Earlier Counters
 }
 
 // counterTable holds a record for each node that has counted anything, including removed nodes.
@@ -30,8 +30,8 @@ func (c Counters) add(other Counters) Counters {
 // updateRecord merges the counters of a node's registered process, and reports whether any grew.
 func (t counterTable) updateRecord(process model.Process, counters Counters) bool {
 	record := t[process.Node]
-	if record.Incarnation != process.Incarnation {
-		record = counterRecord{Incarnation: process.Incarnation, Earlier: record.Earlier.add(record.Current)}
+	if record.RunID != process.RunID {
+		record = counterRecord{RunID: process.RunID, Earlier: record.Earlier.add(record.Current)}
 	}
 	if counters.SpansAccepted <= record.Current.SpansAccepted &&
 		counters.RequestsRefused <= record.Current.RequestsRefused {

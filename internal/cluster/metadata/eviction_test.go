@@ -26,9 +26,9 @@ func (l *controlLoop) editHeartbeats(edit func(*heartbeatRequest), nodes ...mode
 
 func (l *controlLoop) registerNextProcess(node model.NodeID) {
 	member := *l.state.Members[node]
-	member.Process.Incarnation++
+	member.Process.RunID++
 	member.IsDown = false
-	l.requireOperation(operation{Register: newRegistration(member, member.Process.Incarnation-1)})
+	l.requireOperation(operation{Register: newRegistration(member, member.Process.RunID-1)})
 }
 
 func (l *controlLoop) requireAllLive(stepCount int) {

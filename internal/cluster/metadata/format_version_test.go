@@ -55,7 +55,7 @@ func TestFormatVersionWaitsForMemberThatIsDown(t *testing.T) {
 func TestAnnouncementEndsWithItsProcess(t *testing.T) {
 	loop := startMixedLoop(t)
 	downgraded := *newTestMember(1)
-	downgraded.Process.Incarnation = 2
+	downgraded.Process.RunID = 2
 	request := &registration{Member: downgraded, Replaces: 1, LatestFormat: model.FormatVersion5}
 	loop.requireOperation(operation{Register: request})
 	loop.dropHeartbeats("node1")

@@ -142,7 +142,7 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 		request.Member.IncarnationID = id
 	}
 	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
-		request.Replaces = previous.Process.Incarnation
+		request.Replaces = previous.Process.RunID
 		if isFenced, err := s.checkPredecessor(ctx, state, previous); err != nil || !isFenced {
 			return err
 		}

@@ -38,7 +38,7 @@ func (l *location) isAheadOf(state *State, node model.NodeID) bool {
 		return !l.MayBeUnlisted
 	}
 	// A forced recovery can lose a registration too, and it needs the replicas of the survivors.
-	return slices.Contains(l.ReplacedRunIDs, member.Process.Incarnation) &&
+	return slices.Contains(l.ReplacedRunIDs, member.Process.RunID) &&
 		countRecoveries(state.Version) <= countRecoveries(l.JoinedVersion)
 }
 

@@ -81,7 +81,7 @@ func TestDrillAtFormerAddressesIsASeparateCluster(t *testing.T) {
 				copied.server, copied.self.Address = c.world.GetMachine(fmt.Sprint(site, index)), seeds[index]
 				copied.seeds, copied.stop = seeds, func() {}
 				copyCount++
-				copied.self.Process.Incarnation = 1000 * copyCount
+				copied.self.Process.RunID = 1000 * copyCount
 				copied.server.RestoreSnapshot(original.server.TakeSnapshot())
 				copies = append(copies, &copied)
 			}

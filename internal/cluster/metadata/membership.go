@@ -60,7 +60,7 @@ func (s *State) registerMember(request *registration) error {
 		if previous.Process == member.Process {
 			return nil
 		}
-		if previous.Process.Incarnation != request.Replaces {
+		if previous.Process.RunID != request.Replaces {
 			return ErrSuperseded
 		}
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving

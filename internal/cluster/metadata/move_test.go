@@ -17,7 +17,7 @@ func (c *testCluster) copyNodes(seeds []string, originals ...*testNode) (copies 
 	for _, original := range originals {
 		copied, name := *original, "copy"+string(original.getID()[len("node"):])
 		copied.server, copied.self.Address, copied.seeds, copied.stop = c.world.GetMachine(name), name+":1", seeds, func() {}
-		copied.self.Process.Incarnation += 1000
+		copied.self.Process.RunID += 1000
 		copied.server.RestoreSnapshot(original.server.TakeSnapshot())
 		copies = append(copies, &copied)
 	}

@@ -94,7 +94,7 @@ func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 	loop := startControlLoop(t, newTestState(t, 3))
 	id := loop.addSealedStream("node0", "node1")
 	previous, restarted := newTestMember(0), newTestMember(0)
-	restarted.Process.Incarnation = 2
+	restarted.Process.RunID = 2
 	loop.requireOperation(operation{Register: newRegistration(*restarted, 1)})
 	loop.requireRejection(operation{Register: newRegistration(*previous, 0)}, ErrSuperseded.Error())
 	loop.requireRejection(operation{Caller: previous.Process, ConfirmCopy: &id}, "not the registered process")

@@ -150,7 +150,7 @@ func TestRefusalInTheLastHeartbeatSurvivesAQuickRestart(t *testing.T) {
 		refusal := model.TimeRange{From: base.GetFinalRefusalsEnd(), To: base.GetFinalRefusalsEnd() + 1}
 		heard := &observedNode{process: process, refusals: RefusalHistory{refusal}, accountedEnd: base.Time}
 		next := base.clone()
-		next.editMember(process.Node).Process.Incarnation++
+		next.editMember(process.Node).Process.RunID++
 		(&controller{nodes: map[model.NodeID]*observedNode{process.Node: heard}}).assumeRefusals(base, next)
 		require.True(t, next.Refusals.coversRange(refusal))
 	})

@@ -80,7 +80,7 @@ func TestSupersededProcessStops(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 5, func(c *testCluster) {
 		c.startNodes(c.nodes[:4]...)
-		c.nodes[4].self.Process.Node, c.nodes[4].self.Process.Incarnation = c.nodes[3].getID(), 100
+		c.nodes[4].self.Process.Node, c.nodes[4].self.Process.RunID = c.nodes[3].getID(), 100
 		c.startNodes(c.nodes[4])
 		require.ErrorIs(c, c.waitForExit(c.nodes[3]), ErrSuperseded)
 		c.requireProgress(c.nodes[4])

@@ -39,7 +39,7 @@ func TestRestartWithdrawsTailConfirmation(t *testing.T) {
 	loop := startControlLoop(t, newTestState(t, 3))
 	id := loop.addStreamWithTail()
 	restarted := *newTestMember(1)
-	restarted.Process.Incarnation++
+	restarted.Process.RunID++
 	loop.requireOperation(operation{Register: newRegistration(restarted, 1)})
 	loop.requireOperation(operation{Caller: loop.getProcess("node2"), ConfirmTail: &id})
 	loop.runSteps(int(replacementDelay / time.Second))

@@ -20,8 +20,8 @@ type Process struct {
 	Node NodeID
 	// StoreID is drawn at random when the data directory is created.
 	StoreID uint64
-	// Incarnation is drawn at random at each start.
-	Incarnation uint64
+	// RunID is drawn at random at each start.
+	RunID uint64 `cbor:"Incarnation"`
 }
 
 // Partition is a subset of the trace ID space, assembled by one owner.

@@ -16,6 +16,9 @@ import (
 func (p *Printer) PrintStatus(status *api.Status) {
 	p.Printf("%s: %s", strings.ToUpper(string(status.Health)), status.Summary)
 	p.PrintProblems(slices.Concat(status.Problems, status.Notices))
+	if len(status.Nodes) == 0 {
+		return
+	}
 	p.PrintRow()
 	if status.Leader != "" {
 		p.Printf("Cluster time %s, metadata leader %s, decision lag %s, format version %d",

@@ -123,7 +123,7 @@ func (n *Node) Start() {
 	environment.Disk = host.NewSpaceWaitingDisk(lifetime, rowFaultDisk{environment.Disk, n}, logger)
 	instance := &Instance{Config: consensus.Config{
 		Host: environment, Directory: "/raft", Address: n.Address, Logger: logger, Metrics: prometheus.NewRegistry(),
-		Process:   model.Process{Node: n.Node, StoreID: n.StoreID, Incarnation: n.startCount},
+		Process:   model.Process{Node: n.Node, StoreID: n.StoreID, RunID: n.startCount},
 		Transport: transport.New(environment.Network, logger),
 	}}
 	listener, err := environment.Network.Listen(n.Address)
