@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/host"
 	"flowdedup/test/simcluster"
 )
 
@@ -54,6 +55,15 @@ func TestUpgradeRefillsAnEmptiedNode(t *testing.T) {
 		c.Machines[2].Crash()
 		c.Machines[2].WipeDisk()
 		c.Hosts[2] = c.Machines[2].Start()
+		c.StartNodes()
+		requireBacklogRecords(t, c)
+	})
+}
+
+func TestUpgradeReplacesADamagedClusterRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := loadBacklogFixture(t, backlogPaths[1])
+		require.NoError(t, host.WriteFile(c.Hosts[1].Disk, "/data/cluster", []byte("damaged")))
 		c.StartNodes()
 		requireBacklogRecords(t, c)
 	})

@@ -41,6 +41,8 @@ type Transport struct {
 	isDiscoveryOnly atomic.Bool
 	// formatVersion is the argument of SetFormatVersion, or zero.
 	formatVersion atomic.Uint32
+	// hasCurrentCaller belongs to checkRelease.
+	hasCurrentCaller atomic.Bool
 
 	gate                            *priority.Gate
 	bulkMethods, cancellableMethods sync.Map // sets of method IDs

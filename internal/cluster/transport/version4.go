@@ -21,16 +21,21 @@ func (t *Transport) SetFormatVersion(version model.FormatVersion) {
 
 // selectProtocolVersion returns the version of this node's requests.
 func (t *Transport) selectProtocolVersion() byte {
-	if format := model.FormatVersion(t.formatVersion.Load()); format == 0 || format == model.FormatVersion5 {
+	format := model.FormatVersion(t.formatVersion.Load())
+	if format == model.FormatVersion5 || format == 0 && !t.hasCurrentCaller.Load() {
 		return earlierProtocolVersion
 	}
 	return protocolVersion
 }
 
-// checkRelease accepts a caller without a cluster, which cannot know the version to use.
+// checkRelease accepts a caller without a cluster, which cannot know the version to use. A node that knows its cluster
+// but not the format version, because its record is damaged, adopts the protocol version of its callers.
 func (t *Transport) checkRelease(request *frame) error {
-	format := model.FormatVersion(t.formatVersion.Load())
-	if format != 0 && format < model.FormatVersion5 && request.version == earlierProtocolVersion && request.clusterID != 0 {
+	switch format := model.FormatVersion(t.formatVersion.Load()); {
+	case request.clusterID == 0 || format >= model.FormatVersion5:
+	case format == 0 && request.version == protocolVersion && request.clusterID == t.clusterID.Load():
+		t.hasCurrentCaller.Store(true)
+	case format != 0 && request.version == earlierProtocolVersion:
 		return errEarlierRelease
 	}
 	return nil
