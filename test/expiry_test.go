@@ -69,7 +69,8 @@ func TestUpgradeRecordsTheOptionsOfEveryNode(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if len(status.Notices) != 1 || !strings.HasSuffix(status.Notices[0].Description, ": node-0 node-1 node-2.") {
+		// The first notice names the tag keys that the release lacked.
+		if len(status.Notices) != 2 || !strings.HasSuffix(status.Notices[1].Description, ": node-0 node-1 node-2.") {
 			return fmt.Errorf("the notices %v do not name the option of every node", status.Notices)
 		}
 		return nil

@@ -19,6 +19,7 @@ func listNotices(cluster *metadata.ClusterStatus, state *metadata.State) []api.P
 			Remedy: "Upgrade each of them, one at a time, or remove it. Until then, every node can be rolled back.",
 		})
 	}
+	notices = append(notices, listTagKeyNotices(state)...)
 	notices = append(notices, listExpiryNotices(cluster, state)...)
 	notices = append(notices, listObsoleteClientNotices(cluster)...)
 	var conflicts []metadata.OptionConflict

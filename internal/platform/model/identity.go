@@ -57,8 +57,8 @@ type EpochRules struct {
 func GetDefaultTagKeys() []string {
 	return []string{
 		"otel.status_code", "error.type", "http.response.status_code", "http.status_code", "rpc.grpc.status_code",
-		"rpc.response.status_code", "rpc.status_code", "service.namespace", "deployment.environment.name",
-		"deployment.environment",
+		"rpc.response.status_code", "rpc.status_code", "grpc.status_code", "service.namespace",
+		"deployment.environment.name", "deployment.environment",
 	}
 }
 
