@@ -21,4 +21,5 @@ A lost report beyond both was repeated without a mark.
 - Tests: `TestForcedShardMarksARepeatedReportBeyondItsCursor`, `TestForcedShardMarksOnlyBothEndsOfALongDowntime` and
   `TestForcedShardMarksABucketThatBeganAfterItsRollback` failed without the fix.
 - Cost: the [false mark](declare-lost-and-damaged-drills.md) now also covers the buckets between the failure and the command. Of over 1,024, as after
-  the restore of an old backup, only the first and the last 512 are marked.
+  the restore of an old backup, format version 5 marks only the first and the last 512. From version 6 on, the state row holds the whole range
+  (`TestForcedShardMarksAllOfALongDowntime`).

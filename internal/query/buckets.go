@@ -30,6 +30,8 @@ type storeSummary struct {
 	sealedTo       model.Time
 	unsealedStarts []model.Time
 	totals         registry.Totals
+	// lossyRanges is the union of the shards' LossyRanges.
+	lossyRanges []model.TimeRange
 	// buckets omits the buckets without content.
 	buckets map[model.Time]registry.BucketSummary
 }
@@ -71,6 +73,9 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		summary.completeCursor = min(summary.completeCursor, part.Progress.CompleteCursor)
 		summary.expiredBefore = max(summary.expiredBefore, part.ExpiredBefore)
 		summary.totals.Add(part.Totals)
+		for _, buckets := range part.LossyRanges {
+			summary.lossyRanges = model.AddRange(summary.lossyRanges, buckets)
+		}
 		for _, bucket := range part.Buckets {
 			others := summary.buckets[bucket.Start]
 			bucket.Totals.Add(others.Totals)
@@ -79,6 +84,12 @@ func (r *reader) readSummary(ctx context.Context, starts model.TimeRange) (*stor
 		}
 		return nil
 	})
+}
+
+// isLossy reports whether a shard has marked the bucket at start, which must be in the range of s.
+func (s *storeSummary) isLossy(start model.Time) bool {
+	return s.buckets[start].MayHaveLostSpans ||
+		slices.ContainsFunc(s.lossyRanges, func(buckets model.TimeRange) bool { return buckets.Contains(start) })
 }
 
 // retainSummaryMemory makes a summary wait for the read budget if starts has far more buckets than the default settings
@@ -205,7 +216,7 @@ func (r *reader) visitBuckets(ctx context.Context, starts model.TimeRange, visit
 			Start: start.UTC(), End: end.UTC(), State: state,
 			FlowCount: totals.CompleteCount, IncompleteCount: totals.IncompleteCount, TraceCount: totals.TraceCount,
 			SpanCount: totals.SpanCount, LateSpanCount: totals.LateSpanCount,
-			MayHaveLostSpans: summary.buckets[start].MayHaveLostSpans || r.Registry.IsAffectedByLoss(start),
+			MayHaveLostSpans: summary.isLossy(start) || r.Registry.IsAffectedByLoss(start),
 		})
 		if err != nil {
 			return err

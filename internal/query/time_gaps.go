@@ -35,6 +35,11 @@ func (r *reader) getNextListedBucket(summary *storeSummary, previous model.Time)
 				next = min(next, candidate)
 			}
 		}
+		for _, buckets := range summary.lossyRanges {
+			if buckets.To > start {
+				next = min(next, max(start, buckets.From))
+			}
+		}
 		for _, loss := range r.state.Losses {
 			first := max(start, settings.GetBucket(loss.From.Add(-settings.Window)).From)
 			if r.Registry.IsAffectedByLoss(first) {

@@ -1,8 +1,10 @@
 package registry
 
-// maxLossEdgeBucketCount is the number of buckets that a loss command marks at each end of its range. Only a downtime
-// or a step of cluster time makes that range longer, because a cluster that lags refuses spans.
-const maxLossEdgeBucketCount = 512
+import (
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
 
 // shardMachine is the machine of a running replica, which also knows the metadata.
 type shardMachine struct {
@@ -14,16 +16,22 @@ type shardMachine struct {
 // command marks the later buckets in which a window has closed, since the lost replicas may have had their reports.
 func (m shardMachine) BuildLossCommand() []byte {
 	state, _ := m.watchState()
-	cluster, bucket := m.owner.view.GetState(), m.settings.Bucket
+	cluster := m.owner.view.GetState()
 	// No report before cluster.Cursor is repeated, so applyReport marks those buckets.
 	start := m.settings.GetBucket(max(state.Progress.Reported, cluster.Cursor)).From
 	end := max(m.owner.view.GetTime(), cluster.Time).Add(-m.settings.Window)
 	var body update
-	for ; start < end; start = start.Add(bucket) {
-		if len(body.LossyBuckets) == maxLossEdgeBucketCount {
-			start = max(start, m.settings.GetBucket(end-1).To.Add(-maxLossEdgeBucketCount*bucket))
-		}
-		body.LossyBuckets = append(body.LossyBuckets, start)
+	if !cluster.AllowsFormat(model.FormatVersion6) {
+		body.LossyBuckets = listVersion5LossyBuckets(start, end, m.settings)
+	} else if start < end {
+		body.LossyRange = &model.TimeRange{From: start, To: m.settings.GetBucket(end - 1).To}
 	}
 	return appendUpdate(newRowBuffer().current, &body)
+}
+
+// addLossyRange adds buckets to ShardState.LossyRanges, and drops the ranges that have expired.
+func (m *machine) addLossyRange(buckets model.TimeRange) {
+	isExpired := func(known model.TimeRange) bool { return known.To <= m.State.ExpiredBefore }
+	m.State.LossyRanges = slices.DeleteFunc(model.AddRange(m.State.LossyRanges, buckets), isExpired)
+	m.lossyBuckets = model.AddRange(m.lossyBuckets, buckets)
 }

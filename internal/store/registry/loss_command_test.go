@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry/registrytest"
 )
@@ -47,10 +48,22 @@ func TestForcedShardMarksARepeatedReportBeyondItsCursor(t *testing.T) {
 	})
 }
 
-func TestForcedShardMarksOnlyBothEndsOfALongDowntime(t *testing.T) {
+func TestForcedShardMarksAllOfALongDowntime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const end = origin + 10_000_000*bucket
 		f := startFixture(t)
+		survivor := f.forceLaggingReplica(func() { f.Time.Store(int64(end + registrytest.Window)) })
+		expected := []model.TimeRange{{From: origin + bucket, To: end}}
+		require.Equal(t, expected, f.GetSummary(0).LossyRanges)
+		require.Equal(t, expected, f.shards[survivor.Node].ListLossyBuckets())
+	})
+}
+
+func TestForcedShardMarksOnlyBothEndsOfALongDowntimeAtFormatVersion5(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const end = origin + 10_000_000*bucket
+		f := startFixture(t)
+		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
 		survivor := f.forceLaggingReplica(func() { f.Time.Store(int64(end + registrytest.Window)) })
 		require.Len(t, f.GetSummary(0).Buckets, 1024)
 		expected := []model.TimeRange{{From: origin + bucket, To: origin + 513*bucket}, {From: end - 512*bucket, To: end}}

@@ -10,9 +10,9 @@ import (
 // maxLossyRangeCount bounds a shard's ranges in the result of ListLossyBuckets. The oldest are merged.
 const maxLossyRangeCount = 16
 
-// loadLossyBuckets derives m.lossyBuckets from the rows, so it needs no format of its own.
+// loadLossyBuckets derives m.lossyBuckets from the state and the rows.
 func (m *machine) loadLossyBuckets() {
-	m.lossyBuckets = nil
+	m.lossyBuckets = m.State.LossyRanges
 	m.scanRows(newKey(bucketTable), newKey(bucketTable).addTime(math.MaxInt64), func(_, value *decoder) bool {
 		var summary BucketSummary
 		m.decodeValue(value.data, &summary)

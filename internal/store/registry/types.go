@@ -201,6 +201,9 @@ type ShardState struct {
 	// array is never modified. The other buckets are sealed if they end at or before OthersSealedTo.
 	LargeBuckets   []model.Time `cbor:",omitempty"`
 	OthersSealedTo model.Time   `cbor:",omitempty"`
+	// LossyRanges has the buckets that count as having BucketSummary.MayHaveLostSpans without a row of their own, in
+	// ascending order. Its array is never modified.
+	LossyRanges []model.TimeRange `cbor:",omitempty"`
 	// SegmentVersion counts the changes of the tables' lists of segments.
 	SegmentVersion uint64 `cbor:",omitempty"`
 	// UnfinishedSegment is the ID of the output of a merge that has written only some of its rows.

@@ -61,6 +61,8 @@ type update struct {
 	FinishedPacks *unfinishedPacks `cbor:",omitempty"`
 	// In version 3, ExtendedFlows lists the records whose flows have over 16 runs, and are not in the rows.
 	ExtendedFlows []RecordKey `cbor:",omitempty"`
+	// LossyRange is added to ShardState.LossyRanges. It needs model.FormatVersion6.
+	LossyRange *model.TimeRange `cbor:",omitempty"`
 	Outcome
 }
 
@@ -114,6 +116,9 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	}
 	for _, bucket := range body.LossyBuckets {
 		m.editBucket(bucket).MayHaveLostSpans = true
+	}
+	if body.LossyRange != nil {
+		m.addLossyRange(*body.LossyRange)
 	}
 	m.enqueueClaims(body.Claims)
 	m.deleteTasks(body.Finished)
