@@ -46,7 +46,9 @@ type refusalRecorder struct {
 
 // RecordRefusal must precede a refusal. A heartbeat reports it, and the frontier waits for that heartbeat or for
 // assumeRefusals.
-func (s *Service) RecordRefusal() { s.addPendingRefusal(s.GetState().getRefusalPeriod(s.GetTime())) }
+func (s *Service) RecordRefusal() {
+	s.addPendingRefusal(s.GetState().getRefusalPeriod(s.GetTime()))
+}
 
 func (s *Service) addPendingRefusal(period model.TimeRange) {
 	s.refusals.mutex.Lock()
