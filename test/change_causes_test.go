@@ -119,10 +119,10 @@ func TestFragmentIsListedAsNoFlowWhetherOrNotItIsMarked(t *testing.T) {
 		c.World.Heal()
 		time.Sleep(time.Minute)
 		storeOrphan(3, ptrace.SpanKindServer)
-		for _, bucket := range []api.Bucket{unmarked, marked} {
+		for index, bucket := range []api.Bucket{unmarked, marked} {
 			changes := readChangesSince(t, c, bucket, "to", api.FormatTime(bucket.End))
-			require.Zero(t, changes.PossiblyPartialCount)
-			require.Zero(t, changes.NewCount)
+			require.Equal(t, []int{1 - index, index}, []int{changes.NewIncompleteCount, changes.OtherIncompleteCount})
+			require.Zero(t, changes.NewCount+changes.SubsetCount+changes.UnjudgedCount)
 		}
 	})
 }

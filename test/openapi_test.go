@@ -15,24 +15,31 @@ import (
 	"flowdedup/test/harness"
 )
 
+// closeSchema copies the inherited properties into schema, and makes an undocumented field an error.
+func closeSchema(schema *openapi3.Schema) {
+	for _, base := range schema.AllOf {
+		closeSchema(base.Value)
+		maps.Copy(schema.Properties, base.Value.Properties)
+	}
+	schema.WithoutAdditionalProperties().AllOf = nil
+}
+
 func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Lookback: 5 * time.Minute})
 	bucket, node := sendShopTraffic(cluster), cluster.Nodes[0]
 	sendShopTraffic(cluster) // These spans are late.
+	subset := harness.Span{Trace: harness.NewTraceID(20), Service: "shop", Name: "pay"}
+	cluster.WaitUntilSealed(node.SendSpans(subset))
 	description, err := openapi3.NewLoader().LoadFromData(
 		[]byte(requestAPI(t, node, http.MethodGet, "/api/v1/openapi.yaml", "", nil).body))
 	require.NoError(t, err)
 	require.NoError(t, description.Validate(t.Context()))
-	// Closing each object makes an undocumented field an error.
 	for _, reference := range description.Components.Schemas {
-		for _, base := range reference.Value.AllOf {
-			maps.Copy(reference.Value.Properties, base.Value.Properties)
-		}
-		reference.Value.WithoutAdditionalProperties().AllOf = nil
+		closeSchema(reference.Value)
 	}
 
-	record := runJSONInspection[api.Record](t, cluster, "flows", "--errors")
+	record := runJSONInspection[api.Record](t, cluster, "flows", "--errors", "--bucket", api.FormatTime(bucket.Start))
 	placeholders := strings.NewReplacer("{start}", api.FormatTime(bucket.Start),
 		"{fingerprint}", record.Fingerprint.String(), "{trace_id}", record.TraceID.String())
 	for path, item := range description.Paths.Map() {

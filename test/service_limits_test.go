@@ -82,7 +82,7 @@ func TestRejectedSpansAreNeverSavedAndTheirTracesAreMarked(t *testing.T) {
 	getChanges := func(arrival time.Time) api.Changes {
 		return getAPI[api.Changes](t, node, "/api/v1/changes?from="+api.FormatTime(cluster.GetBucketStart(arrival)))
 	}
-	require.Empty(t, getChanges(torn).PossiblyPartial)
+	require.Equal(t, 1, getChanges(torn).SubsetCount)
 	audit := findService(t, cluster.Nodes[1], "audit")
 	require.Equal(t,
 		api.Service{Name: "audit", SpansAccepted: 2, SpansRefused: 9, RecordsStored: 1, Mode: "automatic"}, audit)

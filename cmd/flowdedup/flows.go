@@ -24,6 +24,7 @@ type flowsCommand struct {
 	MaxCount   *uint64  `help:"Only flows with at most this many traces."`
 	Errors     bool     `help:"Only flows with failed traces."`
 	New        bool     `help:"Only flows that are new in the bucket."`
+	Subset     bool     `help:"Only flows that first occur in the bucket and are a subset of an earlier one."`
 	Complete   bool     `xor:"shape" help:"Only complete flows."`
 	Incomplete bool     `xor:"shape" help:"Only incomplete shapes."`
 	Sort       string   `default:"count" enum:"count,rare,errors,slow,new,fingerprint" help:"Order: ${enum}."`
@@ -68,6 +69,7 @@ func (c *flowsCommand) getParameters() url.Values {
 	}
 	setParameter(parameters, "errors", c.Errors)
 	setParameter(parameters, "new", c.New)
+	setParameter(parameters, "subset", c.Subset)
 	setParameter(parameters, "complete", c.Complete)
 	if c.Incomplete {
 		parameters.Set("complete", "false")

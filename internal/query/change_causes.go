@@ -22,11 +22,10 @@ const maxNoveltySize = 16 << 20
 // maxBaselineSpanCount limits the spans that a request reads from the representatives of its baseline.
 const maxBaselineSpanCount = 1_000_000
 
-// findCauses groups the first block of added, after its readPage, by what no flow of baseline has.
+// findCauses groups flows by what no flow of baseline has. They include subsets, because a superset can be new too.
 func (r *reader) findCauses(
-	ctx context.Context, added *changeList, current, baseline model.TimeRange,
+	ctx context.Context, flows []presence, current, baseline model.TimeRange,
 ) ([]api.Cause, error) {
-	flows := takePrefix(added.top.listItems(), rankedBlockSize)
 	if len(flows) == 0 || baseline.From == baseline.To {
 		return []api.Cause{}, nil
 	}

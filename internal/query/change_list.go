@@ -11,7 +11,7 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// rankedBlockSize is the number of new or vanished flows whose records are read together in order to rank them.
+// rankedBlockSize is the number of flows of a list whose records are read together in order to rank them.
 const rankedBlockSize = 2000
 
 // changeSelection selects the flows and the page of each list of a request for changes.
@@ -75,6 +75,12 @@ func (l *changeList) addMatch(ctx context.Context, flow presence, encodedShape [
 		return err
 	}
 	return l.top.addItem(ctx, &l.requestMemory, flow)
+}
+
+// countFlows returns the length of the whole list.
+func (l *changeList) countFlows(ctx context.Context) (int, error) {
+	err := l.applyFilter(ctx)
+	return l.top.count, err
 }
 
 func listNewestKeys(flows []presence) []registry.RecordKey {

@@ -6,7 +6,6 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
-	"flowdedup/internal/store/registry"
 )
 
 // getChanges starts again if a bucket expires during the read, because the default baseline has the oldest one.
@@ -61,7 +60,7 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 		}
 	}
 	if isBrief {
-		_, err = r.listChangedFlows(ctx, changes, selection, current, baseline)
+		_, err = r.listChangedFlows(ctx, changes, selection, comparedRanges{current, baseline})
 		return changes, err
 	}
 	finishShifts, stopShifts := r.startStep(ctx, shiftsMemory, func(ctx context.Context, r *reader) (err error) {
@@ -69,7 +68,7 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 		return err
 	})
 	defer stopShifts()
-	added, err := r.listChangedFlows(ctx, changes, selection, current, baseline)
+	added, err := r.listChangedFlows(ctx, changes, selection, comparedRanges{current, baseline})
 	if err != nil {
 		return nil, err
 	}
@@ -79,103 +78,68 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 	return changes, finishShifts()
 }
 
-// listChangedFlows sets the new, possibly partial and vanished flows of changes, and returns the list of the new ones.
+// listChangedFlows sets the lists and counts of changes other than its causes and shifts, and returns the new
+// flows and then the subsets, up to rankedBlockSize together.
 func (r *reader) listChangedFlows(
-	ctx context.Context, changes *api.Changes, selection *changeSelection, current, baseline model.TimeRange,
-) (*changeList, error) {
+	ctx context.Context, changes *api.Changes, selection *changeSelection, ranges comparedRanges,
+) ([]presence, error) {
 	// The flows of earlier identity settings have vanished with those settings, not in the range.
-	comparableFrom := r.state.Identity.GetRules(baseline.To - 1).From
-	added, vanished, partial := r.newChangeList(selection), r.newChangeList(selection), r.newChangeList(selection)
-	source := r.newChangeSource(selection, current, baseline)
-	err := scanShards(ctx, r, unorderedScan, source, func(change flowChange) error {
-		switch {
-		case change.kind == newFlow:
-			return added.addFlow(ctx, change)
-		case change.kind == partialFlow:
-			return partial.addFlow(ctx, change)
-		case changes.HasSealedBucket && change.newest.Bucket >= comparableFrom:
-			return vanished.addFlow(ctx, change)
+	comparableFrom := r.state.Identity.GetRules(ranges.baseline.To - 1).From
+	incomplete, countOnly := r.newIncompleteSearch(ranges), &changeSelection{labels: selection.labels, limit: 1}
+	lists := map[changeKind]*changeList{
+		newFlow: r.newChangeList(selection), subsetFlow: r.newChangeList(selection), vanishedFlow: r.newChangeList(selection),
+		unjudgedFlow: r.newChangeList(countOnly), incompleteShape: r.newChangeList(countOnly),
+	}
+	lists[firstIncompleteShape] = lists[incompleteShape]
+	err := scanShards(ctx, r, unorderedScan, r.newChangeSource(selection, ranges), func(change flowChange) error {
+		if change.kind == vanishedFlow && (!changes.HasSealedBucket || change.newest.Bucket < comparableFrom) {
+			return nil
 		}
-		return nil
+		if change.kind == firstIncompleteShape {
+			if err := incomplete.addCandidate(ctx, change); err != nil {
+				return err
+			}
+		}
+		return lists[change.kind].addFlow(ctx, change)
 	})
+	if err == nil {
+		err = r.readFlowLists(ctx, changes, lists, ranges.current)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if changes.New, changes.NewCount, err = added.readPage(ctx, true); err != nil {
-		return nil, err
-	}
-	if changes.PossiblyPartial, changes.PossiblyPartialCount, err = partial.readPage(ctx, true); err != nil {
-		return nil, err
-	}
-	changes.Vanished, changes.VanishedCount, err = vanished.readPage(ctx, false)
-	return added, err
-}
-
-type changeKind int
-
-const (
-	newFlow changeKind = iota
-	// partialFlow has only marked records, in both ranges.
-	partialFlow
-	vanishedFlow
-)
-
-// flowChange is a flow with its presence in the range that has it.
-type flowChange struct {
-	presence
-	kind changeKind
-	// shape is registry.Flow.Shape.
-	shape []byte
-}
-
-func (r *reader) newChangeSource(selection *changeSelection, current, baseline model.TimeRange) pageSource[flowChange] {
-	source := r.Registry.VisitFlows
-	if !selection.labels.IsEmpty() {
-		source = r.Registry.VisitFlowsWithShapes
-	}
-	return convertPages(source, func(ctx context.Context, flows []registry.Flow) ([]flowChange, error) {
-		return r.listFlowChanges(ctx, flows, current, baseline)
-	})
-}
-
-// listFlowChanges is safe for concurrent use. A marked record of the baseline counts only if its flow has an
-// unmarked one by then.
-func (r *reader) listFlowChanges(
-	ctx context.Context, flows []registry.Flow, current, baseline model.TimeRange,
-) (changes []flowChange, err error) {
-	flows = slices.DeleteFunc(flows, func(flow registry.Flow) bool { return !flow.IsAnnounced })
-	isKnown, err := r.findUnmarked(ctx, flows, model.TimeRange{To: baseline.To})
+	changes.NewIncomplete, changes.NewIncompleteCount, err = incomplete.listShapes(ctx, selection)
 	if err != nil {
 		return nil, err
 	}
-	unknown := flows[:0]
-	for index := range flows {
-		firstWhole := flows[index].FirstWhole
-		isKnown[index] = (isKnown[index] || firstWhole != 0 && firstWhole < baseline.To) &&
-			r.getPresence(&flows[index], baseline).bucketCount > 0
-		if isPresent := r.getPresence(&flows[index], current).bucketCount > 0; isKnown[index] && !isPresent {
-			changes = append(changes, flowChange{r.getPresence(&flows[index], baseline), vanishedFlow, flows[index].Shape})
-		} else if !isKnown[index] && isPresent {
-			unknown = append(unknown, flows[index])
-		}
-	}
-	isNew, err := r.findUnmarked(ctx, unknown, current)
+	incompleteCount, err := lists[incompleteShape].countFlows(ctx)
+	// An unsealed bucket can gain shapes between the scans.
+	changes.OtherIncompleteCount = max(incompleteCount-changes.NewIncompleteCount, 0)
+	added := slices.Concat(lists[newFlow].top.listItems(), lists[subsetFlow].top.listItems())
+	return takePrefix(added, rankedBlockSize), err
+}
+
+// readFlowLists sets the new, subset, unjudged and vanished flows of changes.
+func (r *reader) readFlowLists(
+	ctx context.Context, changes *api.Changes, lists map[changeKind]*changeList, current model.TimeRange,
+) (err error) {
+	changes.New, changes.NewCount, err = lists[newFlow].readPage(ctx, true)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	remaining := unknown[:0]
-	for index, flow := range unknown {
-		if isNew[index] {
-			changes = append(changes, flowChange{r.getPresence(&flow, current), newFlow, flow.Shape})
-		} else {
-			remaining = append(remaining, flow)
-		}
+	changes.Vanished, changes.VanishedCount, err = lists[vanishedFlow].readPage(ctx, false)
+	if err != nil {
+		return err
 	}
-	isPartial, err := r.findPossiblyPartial(ctx, remaining, current)
-	for index := range isPartial {
-		if flow := &remaining[index]; isPartial[index] {
-			changes = append(changes, flowChange{r.getPresence(flow, current), partialFlow, flow.Shape})
-		}
+	changes.UnjudgedCount, err = lists[unjudgedFlow].countFlows(ctx)
+	if err != nil {
+		return err
 	}
-	return changes, err
+	subsets, subsetCount, err := lists[subsetFlow].readPage(ctx, true)
+	if err != nil {
+		return err
+	}
+	changes.SubsetCount = subsetCount
+	changes.Subsets, err = r.describeSubsets(ctx, subsets, current)
+	return err
 }

@@ -17,13 +17,13 @@ type shapedFlow struct {
 	presence
 }
 
-// newShapeSource returns the flows that have a record in buckets. Its cost depends on the number of distinct flows,
-// not on the number of buckets.
-func (r *reader) newShapeSource(buckets model.TimeRange) pageSource[shapedFlow] {
+// newShapeSource returns the selected flows that have a record in buckets. Its cost depends on the number of distinct
+// flows, not on the number of buckets.
+func (r *reader) newShapeSource(buckets model.TimeRange, isSelected func(*registry.Flow) bool) pageSource[shapedFlow] {
 	return func(ctx context.Context, shard model.Shard, emit func([]shapedFlow) error) error {
 		return r.Registry.VisitFlowsWithShapes(ctx, shard, func(flows []registry.Flow) error {
 			for batch := range slices.Chunk(flows, 2*lookupBatchSize) {
-				page, err := r.listShapedFlows(ctx, batch, buckets)
+				page, err := r.listShapedFlows(ctx, batch, buckets, isSelected)
 				if err == nil {
 					err = emit(page)
 				}
@@ -38,14 +38,14 @@ func (r *reader) newShapeSource(buckets model.TimeRange) pageSource[shapedFlow] 
 
 // listShapedFlows takes the shapes that the flow table lacks from the newest records. It is safe for concurrent use.
 func (r *reader) listShapedFlows(
-	ctx context.Context, flows []registry.Flow, buckets model.TimeRange,
+	ctx context.Context, flows []registry.Flow, buckets model.TimeRange, isSelected func(*registry.Flow) bool,
 ) ([]shapedFlow, error) {
 	page := make([]shapedFlow, 0, len(flows))
 	var missingKeys []registry.RecordKey
 	var missingIndexes []int
 	for index := range flows {
 		flow := shapedFlow{flows[index], r.getPresence(&flows[index], buckets)}
-		if flow.bucketCount == 0 {
+		if flow.bucketCount == 0 || !isSelected(&flows[index]) {
 			continue
 		}
 		// The records of one flow can differ in their ignored spans.
@@ -73,6 +73,14 @@ func scanShapes[Item any](
 	ctx context.Context, r *reader, buckets model.TimeRange,
 	convert func(context.Context, decodedFlows) ([]Item, error), visit func(Item) error,
 ) error {
+	return scanSelectedShapes(ctx, r, buckets, func(*registry.Flow) bool { return true }, convert, visit)
+}
+
+// scanSelectedShapes is scanShapes for some flows. isSelected runs on the goroutines of the shards.
+func scanSelectedShapes[Item any](
+	ctx context.Context, r *reader, buckets model.TimeRange, isSelected func(*registry.Flow) bool,
+	convert func(context.Context, decodedFlows) ([]Item, error), visit func(Item) error,
+) error {
 	convertPage := func(ctx context.Context, page []shapedFlow) ([]Item, error) {
 		var decodeError error
 		items, err := convert(ctx, func(yield func(*shapedFlow, *shape.Shape) bool) {
@@ -87,5 +95,5 @@ func scanShapes[Item any](
 		})
 		return items, cmp.Or(decodeError, err)
 	}
-	return scanShards(ctx, r, unorderedScan, convertPages(r.newShapeSource(buckets), convertPage), visit)
+	return scanShards(ctx, r, unorderedScan, convertPages(r.newShapeSource(buckets, isSelected), convertPage), visit)
 }

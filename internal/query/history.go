@@ -86,11 +86,16 @@ func (r *reader) getFlowHistory(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	subsetOf, err := r.readSubsetOf(ctx, flow)
+	if err != nil {
+		return nil, err
+	}
 	flows, err := r.describeKeys(ctx, keys)
 	return api.FlowHistory{
 		Fingerprint:     flow.Fingerprint,
 		FirstSeen:       flow.FirstSeen.UTC(),
 		LastSeen:        r.getPresence(flow, model.TimeRange{To: maxTime}).newest.Bucket.UTC(),
+		SubsetOf:        subsetOf,
 		FirstArrival:    arrivals[0],
 		BucketCount:     r.getPresence(flow, buckets).bucketCount,
 		UnsealedBuckets: unsealed,

@@ -58,9 +58,9 @@ func (r *reader) findByMark(
 	return hasMatch, readKeys()
 }
 
-// findPossiblyPartial takes flows for which findUnmarked is false in buckets. It reports false for those that have
+// findOnlyMarked takes flows for which findUnmarked is false in buckets. It reports false for those that have
 // only unmarked fragments there, and a whole record in another bucket.
-func (r *reader) findPossiblyPartial(
+func (r *reader) findOnlyMarked(
 	ctx context.Context, flows []registry.Flow, buckets model.TimeRange,
 ) ([]bool, error) {
 	return r.findByMark(ctx, flows, true, func(flow *registry.Flow) (bool, []registry.RecordKey) {

@@ -59,6 +59,10 @@ func TestWebPage(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{Lookback: 5 * time.Minute}), "navigation.js")
 	})
+	t.Run("subsets", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{}), "subsets.js")
+	})
 	t.Run("late spans", func(t *testing.T) {
 		t.Parallel()
 		options := harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Minute}

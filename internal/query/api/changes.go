@@ -27,3 +27,30 @@ type Cause struct {
 	TraceCount   uint64              `json:"trace_count"`
 	Fingerprints []model.Fingerprint `json:"fingerprints"`
 }
+
+// SubsetFlow is a flow that has only some of the spans of an earlier shape, its superset. Flow.SubsetOf is always set.
+type SubsetFlow struct {
+	ChangedFlow
+	// TraceCount and SupersetTraceCount count the traces of the two in the whole range.
+	TraceCount         uint64 `json:"trace_count"`
+	SupersetTraceCount uint64 `json:"superset_trace_count"`
+	// MissingSpanCount counts the spans that only the superset has, and MissingSpans has their first 20 labels. Both are
+	// empty if the superset has expired, or a representative has over about 200,000 spans.
+	MissingSpanCount int         `json:"missing_span_count"`
+	MissingSpans     []SpanLabel `json:"missing_spans"`
+}
+
+// IncompleteShape is an incomplete shape that is the first to have the labels of NewSpans, which lists up to 20.
+type IncompleteShape struct {
+	ChangedFlow
+	NewSpans []SpanLabel `json:"new_spans"`
+}
+
+// SpanLabel stands for Count spans of one trace that have equal labels.
+type SpanLabel struct {
+	Service string `json:"service"`
+	Name    string `json:"name"`
+	// Tags has elements "key=value".
+	Tags  []string `json:"tags"`
+	Count int      `json:"count"`
+}

@@ -14,6 +14,8 @@ type FlowHistory struct {
 	LastSeen  time.Time `json:"last_seen"`
 	// FirstArrival is the WindowStart of the record of FirstSeen, or nil if that has expired.
 	FirstArrival *time.Time `json:"first_arrival"`
+	// SubsetOf is that of the flow's first record, until that expires.
+	SubsetOf *model.Fingerprint `json:"subset_of,omitempty"`
 	// BucketCount counts the buckets of the requested range that have the flow.
 	BucketCount int `json:"bucket_count"`
 	// Buckets has the newest of those, up to the limit, in ascending order.
@@ -22,7 +24,7 @@ type FlowHistory struct {
 	UnsealedBuckets []time.Time `json:"unsealed_buckets"`
 }
 
-// Changes is the response of GET /api/v1/changes. It covers flows that are complete or have an external parent.
+// Changes is the response of GET /api/v1/changes. A flow is complete or has an external parent.
 type Changes struct {
 	From         time.Time `json:"from"`
 	To           time.Time `json:"to"`
@@ -41,13 +43,20 @@ type Changes struct {
 	HasIdentityChanged bool `json:"identity_changed"`
 	// MayHaveLostSpans is true if a bucket of either range has Bucket.MayHaveLostSpans.
 	MayHaveLostSpans bool `json:"may_have_lost_spans"`
-	// Causes groups the first 2,000 new flows, or fewer large ones. Failures come first, and then more traces.
+	// Causes groups the first 2,000 new flows and subsets, or fewer large ones. Failures are first, then more traces.
 	Causes       []Cause       `json:"causes"`
 	ShiftedCount int           `json:"shifted_count"`
 	Shifted      []ShiftedFlow `json:"shifted"`
-	// PossiblyPartial lists the flows that would be new, but have only records with Flow.MayBePartial.
-	PossiblyPartialCount int           `json:"possibly_partial_count"`
-	PossiblyPartial      []ChangedFlow `json:"possibly_partial"`
+	// Subsets lists the flows that would be in New, but whose first record has Flow.SubsetOf.
+	SubsetCount int          `json:"subset_count"`
+	Subsets     []SubsetFlow `json:"subsets"`
+	// UnjudgedCount counts those that would be in either list, but have no record with Flow.IsNew or Flow.SubsetOf yet.
+	UnjudgedCount int `json:"unjudged_count"`
+	// NewIncomplete lists the incomplete shapes with a label that neither the baseline nor an earlier shape of the range
+	// has. OtherIncompleteCount counts the range's other incomplete shapes.
+	NewIncompleteCount   int               `json:"new_incomplete_count"`
+	NewIncomplete        []IncompleteShape `json:"new_incomplete"`
+	OtherIncompleteCount int               `json:"other_incomplete_count"`
 }
 
 // ChangedFlow is a flow's newest record in the range that has it.

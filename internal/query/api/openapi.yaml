@@ -147,7 +147,7 @@ paths:
         - {name: brief, in: query, description: Leaves shifted and causes empty., schema: {type: boolean}}
       responses:
         "200":
-          description: The new, the vanished and the shifted flows.
+          description: The new, subset, vanished and shifted flows, and the incomplete shapes with new labels.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/traces/{trace_id}:
@@ -510,6 +510,7 @@ components:
           format: date-time
           nullable: true
           description: The window_start of the flow's record in the bucket first_seen, or null if that has expired.
+        subset_of: {$ref: "#/components/schemas/ID"}
         last_seen: {$ref: "#/components/schemas/Time"}
         bucket_count: {type: integer}
         buckets: {type: array, items: {$ref: "#/components/schemas/Flow"}}
@@ -521,7 +522,7 @@ components:
       type: object
       required: [identity_changed, causes, shifted_count, shifted,
         from, to, baseline_from, baseline_to, final, has_sealed_bucket, new_count, vanished_count, new,
-        vanished]
+        vanished, subset_count, subsets, unjudged_count, new_incomplete_count, new_incomplete, other_incomplete_count]
       properties:
         from: {$ref: "#/components/schemas/Time"}
         to: {$ref: "#/components/schemas/Time"}
@@ -532,11 +533,14 @@ components:
         new_count: {type: integer}
         vanished_count: {type: integer}
         new: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
-        possibly_partial_count: {type: integer}
-        possibly_partial:
-          type: array
-          description: The flows that would be new, but have only records with may_be_partial.
-          items: {$ref: "#/components/schemas/ChangedFlow"}
+        subset_count: {type: integer}
+        subsets: {type: array, items: {$ref: "#/components/schemas/SubsetFlow"}}
+        unjudged_count:
+          type: integer
+          description: The flows that would be in new or subsets, but have no record with new or subset_of yet.
+        new_incomplete_count: {type: integer}
+        new_incomplete: {type: array, items: {$ref: "#/components/schemas/IncompleteShape"}}
+        other_incomplete_count: {type: integer, description: The range's incomplete shapes that are not in new_incomplete.}
         vanished: {type: array, items: {$ref: "#/components/schemas/ChangedFlow"}}
         identity_changed: {type: boolean}
         may_have_lost_spans: {type: boolean, description: A bucket of either range has may_have_lost_spans.}
@@ -550,6 +554,31 @@ components:
       properties:
         first_arrival: *first_arrival
         bucket_count: {type: integer}
+    SubsetFlow:
+      type: object
+      description: A flow whose first record has subset_of, which is repeated here.
+      allOf: [{$ref: "#/components/schemas/ChangedFlow"}]
+      required: [trace_count, superset_trace_count, missing_span_count, missing_spans]
+      properties:
+        trace_count: {type: integer, format: int64, description: Its traces in the whole range.}
+        superset_trace_count: {type: integer, format: int64, description: Those of subset_of.}
+        missing_span_count: {type: integer}
+        missing_spans: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/SpanLabel"}}
+    IncompleteShape:
+      type: object
+      description: An incomplete shape with labels that neither the baseline nor an earlier shape of the range has.
+      allOf: [{$ref: "#/components/schemas/ChangedFlow"}]
+      required: [new_spans]
+      properties:
+        new_spans: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/SpanLabel"}}
+    SpanLabel:
+      type: object
+      required: [service, name, tags, count]
+      properties:
+        service: {type: string}
+        name: {type: string}
+        tags: {type: array, items: {type: string}}
+        count: {type: integer, description: The spans of one trace that have this label.}
     ShiftedFlow:
       type: object
       allOf: [{$ref: "#/components/schemas/Flow"}]

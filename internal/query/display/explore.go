@@ -13,6 +13,10 @@ func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
 	p.Printf("Flow %s: first seen %s, last seen in bucket %s; %d of %d buckets shown.", history.Fingerprint,
 		formatFirstSeen(history.FirstSeen, history.FirstArrival), api.FormatTime(history.LastSeen),
 		len(history.Buckets), history.BucketCount)
+	if history.SubsetOf != nil {
+		p.Printf("It is a subset of an earlier shape. `flowdedup diff %s %s` shows the missing spans.",
+			history.Fingerprint, history.SubsetOf)
+	}
 	p.PrintRow()
 	p.PrintRow("BUCKET", "TRACES", "ERRORS", "P50", "P99", "REPRESENTATIVE", "NOTES")
 	for _, flow := range history.Buckets {
@@ -32,51 +36,6 @@ func formatFirstSeen(bucket time.Time, arrival *time.Time) string {
 		return "in bucket " + api.FormatTime(bucket)
 	}
 	return api.FormatTime(arrival.Truncate(time.Second))
-}
-
-// PrintChanges prints the new flows with their causes, the vanished flows and those whose durations have shifted.
-func (p *Printer) PrintChanges(changes *api.Changes) {
-	p.Printf("From %s to %s, compared with %s to %s.", api.FormatTime(changes.From), api.FormatTime(changes.To),
-		api.FormatTime(changes.BaselineFrom), api.FormatTime(changes.BaselineTo))
-	if !changes.IsFinal {
-		p.Printf("Some of these buckets are not sealed, so the result can still change.")
-	}
-	if changes.HasIdentityChanged {
-		p.Printf("The settings of flow identity have changed since the baseline, which can make flows new or vanished.")
-	}
-	if changes.MayHaveLostSpans {
-		p.Printf("Some of these buckets may have lost spans, which can make flows new or vanished.")
-	}
-	p.printCauses(changes)
-	p.printChangedFlows("New", changes.NewCount, changes.New)
-	if changes.PossiblyPartialCount > 0 {
-		p.printChangedFlows("Possibly partial", changes.PossiblyPartialCount, changes.PossiblyPartial)
-		p.Printf("These were seen only while spans were refused, so they may be parts of other flows.")
-	}
-	if changes.HasSealedBucket {
-		p.printChangedFlows("Vanished", changes.VanishedCount, changes.Vanished)
-	} else {
-		p.PrintRow()
-		p.Printf("Vanished flows: unknown until a bucket of the range is sealed.")
-	}
-	p.printShiftedFlows(changes)
-	if changes.NewCount > 0 {
-		p.PrintRow()
-		p.Printf("`flowdedup diff FINGERPRINT` shows how a flow differs from the nearest known one.")
-	}
-}
-
-func (p *Printer) printChangedFlows(kind string, totalCount int, flows []api.ChangedFlow) {
-	p.PrintRow()
-	p.Printf("%s flows: %d", kind, totalCount)
-	if totalCount > 0 {
-		p.PrintRow("FINGERPRINT", "FIRST SEEN", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION")
-	}
-	for _, flow := range flows {
-		p.PrintRow(flow.Fingerprint, formatFirstSeen(flow.FirstSeen, flow.FirstArrival), flow.BucketCount,
-			api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
-			shortenText(flow.RootService), shortenText(flow.RootName))
-	}
 }
 
 // PrintDifference prints the union of two flows as a tree, with a mark on each span that differs.

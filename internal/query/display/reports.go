@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
 
@@ -31,10 +32,16 @@ func (p *Printer) PrintFlows(flows []api.Flow) {
 	}
 }
 
+// shortenFingerprint returns the shortest prefix that the commands accept.
+func shortenFingerprint(fingerprint *model.Fingerprint) string { return fingerprint.String()[:8] }
+
 func formatNotes(flow *api.Flow) string {
 	var notes []string
 	if flow.IsNew {
 		notes = append(notes, "new")
+	}
+	if flow.SubsetOf != nil {
+		notes = append(notes, "subset-of-"+shortenFingerprint(flow.SubsetOf))
 	}
 	if flow.MayBePartial {
 		notes = append(notes, "may-be-partial")

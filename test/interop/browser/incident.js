@@ -194,7 +194,7 @@ test("a duration band has a badge", () => runOnPage(async (page) => {
   await page.locator(".badge").getByText("≥ 1 s").waitFor();
 }));
 
-test("a limited service is announced, and the flows that it cuts are listed apart", () => runOnPage(async (page) => {
+test("a limited service is announced, and a flow that it cuts is marked", () => runOnPage(async (page) => {
   await sendChange("POST", "services/limit", { service: "payout", mode: "fixed", spans_per_second: 0 });
   const badge = page.getByRole("link", { name: "1 service limited" });
   await openRoute(page, flowsRoute, "matching");
@@ -204,6 +204,6 @@ test("a limited service is announced, and the flows that it cuts are listed apar
 
   const bucket = await waitUntilSealed(
     await sendSpans([{ trace: 22, name: "cut" }, { trace: 22, id: 2, parent: 1, service: "payout" }]));
-  await openRoute(page, `#/changes?from=${bucket.start}&service=service`, "1 possibly partial", "incident-partial");
-  await getCard(page, "possibly partial").getByText("may be partial").waitFor();
+  await openRoute(page, `#/changes?from=${bucket.start}&service=service`, /^1 new/, "incident-partial");
+  await getCard(page, /^1 new/).getByText("may be partial").waitFor();
 }));

@@ -59,9 +59,11 @@ export const createFlowLink = (flow) =>
 export const createFlowBadges = (flow) => [
   flow.error_count > 0 && createBadge("bad", "failing"),
   flow.new && createBadge("accent", "new"),
+  flow.subset_of && createBadge("accent", "subset", "It has only some of the spans of an earlier flow."),
   flow.external_parent && createBadge("muted", "external parent", "Its root's parent is in another system."),
   !flow.complete && !flow.external_parent && createBadge("warning", "incomplete", "It has an orphan or several roots."),
-  flow.may_be_partial && createBadge("warning", "may be partial", "Spans were refused around the time of this trace."),
+  flow.may_be_partial &&
+    createBadge("warning", "may be partial", "A refusal or a failure in the cluster may have cost this trace spans."),
   flow.duration_threshold_seconds > 0 && createBadge("warning", `≥ ${formatSeconds(flow.duration_threshold_seconds)}`,
     "The traces of this duration band are a flow of their own."),
   flow.member_count > 1 && createBadge("muted", `${formatCount(flow.member_count - 1)} linked`),

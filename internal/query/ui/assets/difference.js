@@ -65,10 +65,10 @@ function createSpanList(spans, flows) {
   return [createElement("div.difference-header", toggle, titles), createMedianRow(flows), container];
 }
 
-/** @param {string} fingerprint */
-export async function renderDifference(fingerprint) {
+/** @param {string} fingerprint @param {string} [against] The default is the nearest known flow. */
+export async function renderDifference(fingerprint, against) {
   /** @type {Difference} */
-  const { flow, nearest, spans, truncated } = await fetchJSON(["flows", fingerprint, "difference"]);
+  const { flow, nearest, spans, truncated } = await fetchJSON(["flows", fingerprint, "difference"], { against });
   if (!nearest) return createElement("p.muted", "No known flow has an operation in common with this one.");
   const counts = ["changed", "added", "removed"].map((change) =>
     `${formatCount(spans.filter((span) => span.change === change).length)} ${change}`);

@@ -41,7 +41,7 @@ export const createDetailsColumn = (label, renderDetails) => ({
   },
 });
 
-/** @param {(flow: Flow) => string | undefined} [getNote] @returns {Column<Flow>} */
+/** @template {Flow} Row @param {(flow: Row) => string | undefined} [getNote] @returns {Column<Row>} */
 export const createRootColumn = (getNote) => ({
   title: "Root span",
   render(flow) {

@@ -9,16 +9,20 @@
  * @typedef {{bucket: string, fingerprint: string, complete: boolean, trace_id: string, window_start: string,
  *   occurrence_count: number, error_count: number, root_duration: Histogram, first_seen: string, new: boolean,
  *   root_service: string, root_name: string, span_count: number, member_count: number, truncated: boolean,
- *   external_parent: boolean, may_be_partial: boolean, duration_threshold_seconds: number}} Flow
+ *   external_parent: boolean, may_be_partial: boolean, duration_threshold_seconds: number, subset_of?: string}} Flow
  * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
  *   further_windows: {trace_id: string, window_start: string}[]}} FlowRecord
  * @typedef {{fingerprint: string, first_seen: string, first_arrival: string | null, last_seen: string,
- *   bucket_count: number, buckets: Flow[], unsealed_buckets: string[]}} FlowHistory
+ *   bucket_count: number, buckets: Flow[], unsealed_buckets: string[], subset_of?: string}} FlowHistory
+ * @typedef {{service: string, name: string, tags: string[], count: number}} SpanLabel
+ * @typedef {Flow & {trace_count: number, superset_trace_count: number, missing_spans: SpanLabel[]}} SubsetFlow
+ * @typedef {Flow & {new_spans: SpanLabel[]}} IncompleteShape
  * @typedef {Flow & {percentile: number, ratio: number, duration: Histogram, baseline_duration: Histogram}} ShiftedFlow
  * @typedef {{kind: string, description: string, flow_count: number, trace_count: number, fingerprints: string[]}} Cause
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
  *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[],
- *   possibly_partial_count: number, possibly_partial: Flow[], shifted_count: number, shifted: ShiftedFlow[],
+ *   subset_count: number, subsets: SubsetFlow[], unjudged_count: number, new_incomplete_count: number,
+ *   new_incomplete: IncompleteShape[], other_incomplete_count: number, shifted_count: number, shifted: ShiftedFlow[],
  *   causes: Cause[], identity_changed: boolean, may_have_lost_spans: boolean}} Changes
  * @typedef {{change: "unchanged" | "added" | "removed" | "changed", depth: number, service: string, name: string,
  *   tags: string[], previous_tags: string[], duration_seconds: number | null,

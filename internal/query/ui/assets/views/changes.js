@@ -1,5 +1,8 @@
 import { fetchJSON } from "../api.js";
 import { fetchBuckets, findRecentStart, tryFetchBuckets } from "../buckets.js";
+import {
+  createUnjudgedNote, describeOtherIncomplete, incompleteColumns, subsetColumns, subsetDifferenceColumn, subsetNote,
+} from "../change_tables.js";
 import { createBadge, createCard, createNotice, createPercentile } from "../components.js";
 import { renderDifference } from "../difference.js";
 import { createElement, createLink } from "../dom.js";
@@ -32,10 +35,14 @@ const causeColumns = [
     render: ({ description, fingerprints }) =>
       createLink(formatRoute("flow", { fingerprint: fingerprints[0] }), createElement("bdi.wrapped", description)),
   },
-  { title: "New flows", isNumber: true, render: (cause) => formatCount(cause.flow_count) },
+  { title: "Flows", isNumber: true, render: (cause) => formatCount(cause.flow_count) },
   { title: "Traces", isNumber: true, render: (cause) => formatCount(cause.trace_count) },
   createDetailsColumn("Flows", createFingerprintList),
 ];
+
+/** @type {Column<Flow>} */
+const differenceColumn =
+  createDetailsColumn("Difference", (flow) => renderAsynchronously(() => renderDifference(flow.fingerprint)));
 
 /** @param {ShiftedFlow} flow */
 function createShiftBadge({ percentile, ratio }) {
@@ -64,10 +71,10 @@ function describeRanges(changes, query) {
 }
 
 /** @param {Cause[]} causes */
-const createCauseCard = (causes) => causes.length > 0 && createCard("Causes of the new flows",
+const createCauseCard = (causes) => causes.length > 0 && createCard("Causes of the new flows and subsets",
   createTable(causes.slice(0, maxCauseCount), "", causeColumns),
-  causes.length > maxCauseCount && createElement("p.muted",
-    `The rows below name ${formatQuantity(causes.length - maxCauseCount, "further cause")}.`));
+  causes.length > maxCauseCount &&
+    createElement("p.muted", `Not shown: ${formatQuantity(causes.length - maxCauseCount, "smaller cause")}.`));
 
 /** Keeps one cause from filling the first screen. @param {Flow[]} flows @param {Map<string, string>} causes */
 function moveRepeatedCausesLast(flows, causes) {
@@ -82,20 +89,22 @@ function createListCards(changes, createMoreButton) {
   const flowColumns = [
     createRootColumn((flow) => causes.get(flow.fingerprint)),
     ...flowFigureColumns,
-    createDetailsColumn("Difference", (flow) => renderAsynchronously(() => renderDifference(flow.fingerprint))),
+    differenceColumn,
   ];
   /** @template Row @param {string} kind @param {number} count @param {Row[]} rows @param {Column<Row>[]} columns */
   const createListCard = (kind, count, rows, columns, note = "") => createCard(`${formatCount(count)} ${kind}`,
     note && createElement("p.muted", note), createTable(rows, "None.", columns), createMoreButton(count - rows.length));
-  // A vanished flow's last record is new if it was also its first.
-  const vanished = changes.vanished.map((flow) => ({ ...flow, new: false }));
+  // A vanished flow's last record has a verdict if it was also its first.
+  const vanished = changes.vanished.map((flow) => ({ ...flow, new: false, subset_of: undefined }));
   return [
     changes.shifted_count > 0 &&
       createListCard("slower or faster", changes.shifted_count, changes.shifted, shiftColumns),
     createListCard("new", changes.new_count, moveRepeatedCausesLast(changes.new, causes), flowColumns),
-    changes.possibly_partial_count > 0 &&
-      createListCard("possibly partial", changes.possibly_partial_count, changes.possibly_partial, flowColumns,
-        "These were seen only while spans were refused, so they may be parts of other flows."),
+    createUnjudgedNote(changes),
+    createListCard(changes.subset_count === 1 ? "subset" : "subsets", changes.subset_count, changes.subsets,
+      [...subsetColumns, subsetDifferenceColumn], changes.subset_count > 0 ? subsetNote : ""),
+    createListCard("incomplete with new spans", changes.new_incomplete_count, changes.new_incomplete,
+      [...incompleteColumns, differenceColumn], describeOtherIncomplete(changes)),
     changes.has_sealed_bucket
       ? createListCard("vanished", changes.vanished_count, vanished, flowColumns)
       : createCard("Vanished", createElement("p.muted", "Unknown until a bucket of this range is sealed.")),
@@ -125,8 +134,8 @@ export async function renderChanges(query) {
       }
       /** @type {Changes} */
       const changes = await fetchJSON(["changes"], { ...query, limit: Math.min(limit, maxRowCount) });
-      const matchCount =
-        changes.new_count + changes.vanished_count + changes.shifted_count + changes.possibly_partial_count;
+      const matchCount = changes.new_count + changes.subset_count + changes.new_incomplete_count +
+        changes.vanished_count + changes.shifted_count;
       return createElement("div.stack",
         describeRanges(changes, query),
         matchCount === 0 && await completeServiceName("changes", query),

@@ -1,5 +1,6 @@
 import { fetchJSON } from "../api.js";
 import { fetchBuckets } from "../buckets.js";
+import { subsetNote } from "../change_tables.js";
 import { chartBucketCount, createBucketChart, createHistogramChart } from "../charts.js";
 import { createCard, createFlowBadges, createLateWarning, createTraceLink, formatFlowRoute } from "../components.js";
 import { renderDifference } from "../difference.js";
@@ -68,14 +69,18 @@ export async function renderFlow(query) {
   return [
     createElement("div",
       createElement("h1", createElement("bdi.muted", record.root_service), " ", createElement("bdi", record.root_name),
-        " ", createFlowBadges(record)),
+        " ", createFlowBadges({ ...record, subset_of: history.subset_of })),
       createElement("p.muted", `Bucket ${formatTime(record.bucket)} UTC · `,
         `traces${countSuffix}: ${formatCount(record.occurrence_count)} · `,
         `with errors: ${formatCount(record.error_count)} · first seen ${formatFirstSeen(history)} · `,
         createElement("code", fingerprint)),
       renderAsynchronously(() => renderLateWarning(record))),
     renderAsynchronously(() => renderHistory(record)),
-    createCard("Difference from the nearest known flow", renderAsynchronously(() => renderDifference(fingerprint))),
+    history.subset_of && createCard("Spans that it lacks", createElement("p.muted", subsetNote),
+      renderAsynchronously(() => renderDifference(fingerprint, history.subset_of))),
+    // The superset of a failing flow fails too, so only the nearest flow shows the failure.
+    (!history.subset_of || record.error_count > 0) &&
+      createCard("Difference from the nearest known flow", renderAsynchronously(() => renderDifference(fingerprint))),
     createCard("Representative trace",
       createElement("p", createTraceLink(record.trace_id)), createWaterfall(record.trace_id, record.window_start)),
     createLinkedTraceCard(record, record.trace_id, record.window_start),

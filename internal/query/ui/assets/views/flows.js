@@ -20,6 +20,7 @@ const filterFields = [
   { name: "max_count", label: "Max. traces", type: "number" },
   { name: "errors", label: "Errors", options: [["", "Any"], ["true", "Failing"], ["false", "None"]] },
   { name: "new", label: "Age", options: [["", "Any"], ["true", "New"]] },
+  { name: "subset", label: "Subset", options: [["", "Any"], ["true", "Only"], ["false", "None"]] },
   { name: "complete", label: "Shape", options: [["", "Any"], ["true", "Complete"], ["false", "Incomplete"]] },
   {
     name: "sort",

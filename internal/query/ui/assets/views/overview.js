@@ -1,5 +1,6 @@
 import { fetchJSON, fetchStatus } from "../api.js";
 import { fetchBuckets, findDefaultBucket, findRecentStart } from "../buckets.js";
+import { createUnjudgedNote, describeOtherIncomplete, incompleteColumns, subsetColumns } from "../change_tables.js";
 import { createBucketChart } from "../charts.js";
 import { createBadge, createCard, createTile } from "../components.js";
 import { createElement, createLink } from "../dom.js";
@@ -73,9 +74,17 @@ async function renderNewFlows() {
     changes.new_count > 0 && changes.baseline_from === changes.baseline_to &&
       createElement("p.muted", "This is the cluster's first bucket, so every flow is new."),
     createFlowTable(changes.new, "None."),
-    changes.new_count > 0 && !changes.final && createElement("p.muted", "Counts grow until their bucket is sealed."),
+    changes.subset_count > 0 &&
+      [createElement("h3", "Subsets of earlier flows"), createTable(changes.subsets, "", subsetColumns)],
+    changes.new_incomplete_count > 0 && [
+      createElement("h3", "Incomplete shapes with new spans"), createTable(changes.new_incomplete, "", incompleteColumns),
+    ],
+    createUnjudgedNote(changes),
+    createElement("p.muted", describeOtherIncomplete(changes),
+      !changes.final && " Counts grow until their bucket is sealed."),
     createElement("p", createLink(formatRoute("changes", { from }),
-      `All changes (${formatQuantity(changes.new_count, "new flow")}), with causes and shifts in duration`)));
+      `All changes (${formatQuantity(changes.new_count, "new flow")}, ${formatQuantity(changes.subset_count, "subset")}, `,
+      `${formatCount(changes.new_incomplete_count)} incomplete), with causes and shifts in duration`)));
 }
 
 async function renderNodes() {

@@ -1,0 +1,178 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+// changeKind is the list or the count of api.Changes to which a fingerprint belongs.
+type changeKind int
+
+const (
+	// The first three kinds are flows that the baseline lacks.
+	newFlow changeKind = iota
+	subsetFlow
+	// unjudgedFlow waits for its verdict, or has only records that were marked before model.FormatVersion6.
+	unjudgedFlow
+	vanishedFlow
+	// incompleteShape is in the range, and firstIncompleteShape is also absent from the baseline.
+	incompleteShape
+	firstIncompleteShape
+)
+
+// flowChange is a flow with its presence in the range that has it.
+type flowChange struct {
+	presence
+	kind changeKind
+	// isAnnounced and shape are from registry.Flow.
+	isAnnounced bool
+	shape       []byte
+}
+
+// comparedRanges are the two ranges of buckets of a request for changes.
+type comparedRanges struct{ current, baseline model.TimeRange }
+
+func (r *reader) newChangeSource(selection *changeSelection, ranges comparedRanges) pageSource[flowChange] {
+	source := r.Registry.VisitFlows
+	if !selection.labels.IsEmpty() {
+		source = r.Registry.VisitFlowsWithShapes
+	}
+	return convertPages(source, func(ctx context.Context, flows []registry.Flow) ([]flowChange, error) {
+		classifier := &changeClassifier{reader: r, comparedRanges: ranges}
+		err := classifier.addFlows(ctx, flows)
+		return classifier.changes, err
+	})
+}
+
+// changeClassifier classifies one page of flows, on the goroutine of their shard.
+type changeClassifier struct {
+	*reader
+	comparedRanges
+	changes []flowChange
+}
+
+func (c *changeClassifier) addChange(flow *registry.Flow, kind changeKind, buckets model.TimeRange) {
+	c.changes = append(c.changes, flowChange{c.getPresence(flow, buckets), kind, flow.IsAnnounced, flow.Shape})
+}
+
+func (c *changeClassifier) isPresent(flow *registry.Flow, buckets model.TimeRange) bool {
+	return c.getPresence(flow, buckets).bucketCount > 0
+}
+
+// addFlows overwrites flows. A record of the baseline that is a fragment, or that findUnmarked counts as marked, is
+// evidence of a flow only if that has another record by then.
+func (c *changeClassifier) addFlows(ctx context.Context, flows []registry.Flow) error {
+	for index := range flows {
+		if flow := &flows[index]; !flow.IsAnnounced && c.isPresent(flow, c.current) {
+			c.addIncompleteShape(flow)
+		}
+	}
+	flows = slices.DeleteFunc(flows, func(flow registry.Flow) bool { return !flow.IsAnnounced })
+	hasUnmarked, err := c.findUnmarked(ctx, flows, model.TimeRange{To: c.baseline.To})
+	if err != nil {
+		return err
+	}
+	unknown := flows[:0]
+	for index := range flows {
+		flow := &flows[index]
+		isKnown := (hasUnmarked[index] || flow.FirstWhole != 0 && flow.FirstWhole < c.baseline.To) &&
+			c.isPresent(flow, c.baseline)
+		switch isPresent := c.isPresent(flow, c.current); {
+		case isKnown && !isPresent:
+			c.addChange(flow, vanishedFlow, c.baseline)
+		case !isKnown && isPresent:
+			unknown = append(unknown, *flow)
+		}
+	}
+	return c.addUnknownFlows(ctx, unknown)
+}
+
+func (c *changeClassifier) addIncompleteShape(flow *registry.Flow) {
+	if c.isPresent(flow, c.baseline) {
+		c.addChange(flow, incompleteShape, c.current)
+	} else {
+		c.addChange(flow, firstIncompleteShape, c.current)
+	}
+}
+
+// addUnknownFlows takes the announced flows of the range that the baseline lacks.
+func (c *changeClassifier) addUnknownFlows(ctx context.Context, flows []registry.Flow) error {
+	hasUnmarked, err := c.findUnmarked(ctx, flows, c.current)
+	if err != nil {
+		return err
+	}
+	var unmarked, others []registry.Flow
+	for index, flow := range flows {
+		if hasUnmarked[index] {
+			unmarked = append(unmarked, flow)
+		} else {
+			others = append(others, flow)
+		}
+	}
+	verdicts, err := c.readVerdicts(ctx, unmarked)
+	if err != nil {
+		return err
+	}
+	for index, verdict := range verdicts {
+		c.addChange(&unmarked[index], verdict.getKind(), c.current)
+	}
+	isMarked, err := c.findOnlyMarked(ctx, others, c.current)
+	if err != nil {
+		return err
+	}
+	for index := range others {
+		if isMarked[index] {
+			c.addChange(&others[index], unjudgedFlow, c.current)
+		} else { // The range has only fragments with the fingerprint of a flow with an external parent.
+			c.addIncompleteShape(&others[index])
+		}
+	}
+	return nil
+}
+
+// flowVerdict has the fields of a flow's first record. It is zero if that has expired.
+type flowVerdict struct {
+	novelty  registry.Novelty
+	subsetOf model.Fingerprint
+}
+
+func (v flowVerdict) getKind() changeKind {
+	switch v.novelty {
+	case registry.SubsetFlow:
+		return subsetFlow
+	case registry.PendingFlow:
+		return unjudgedFlow
+	default:
+		return newFlow
+	}
+}
+
+// readVerdicts returns the verdict of each of flows. It is safe for concurrent use.
+func (r *reader) readVerdicts(ctx context.Context, flows []registry.Flow) ([]flowVerdict, error) {
+	verdicts := make([]flowVerdict, 0, len(flows))
+	for batch := range slices.Chunk(flows, lookupBatchSize) {
+		keys := make([]registry.RecordKey, len(batch))
+		for index, flow := range batch {
+			keys[index] = registry.RecordKey{Bucket: flow.FirstWhole, Fingerprint: flow.Fingerprint}
+			if flow.FirstWhole == 0 || flow.FirstWhole == registry.NoWholeRecord {
+				keys[index].Bucket = flow.FirstSeen
+			}
+		}
+		records, err := r.Registry.GetRecords(ctx, keys, registry.WithoutCounts)
+		if err != nil {
+			return nil, err
+		}
+		r.recordProgress()
+		for _, record := range records {
+			var verdict flowVerdict
+			if record != nil {
+				verdict = flowVerdict{record.Novelty, record.SubsetOf}
+			}
+			verdicts = append(verdicts, verdict)
+		}
+	}
+	return verdicts, nil
+}

@@ -1,0 +1,127 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/shape"
+	"flowdedup/internal/store/registry"
+)
+
+// maxListedLabels limits the missing or new spans of one entry of api.Changes.
+const maxListedLabels = 20
+
+// describeSubsets adds the supersets, the missing spans and the traces in current to page, which has subsets.
+func (r *reader) describeSubsets(
+	ctx context.Context, page []api.ChangedFlow, current model.TimeRange,
+) ([]api.SubsetFlow, error) {
+	subsets := make([]api.SubsetFlow, len(page))
+	counted := map[model.Fingerprint]presence{}
+	for index, changed := range page {
+		subsets[index] = api.SubsetFlow{ChangedFlow: changed, MissingSpans: []api.SpanLabel{}}
+		key := getRecordKey(&changed.Flow)
+		counted[key.Fingerprint] = presence{newest: key, bucketCount: changed.BucketCount}
+		superset, err := r.findSuperset(ctx, &subsets[index].Flow)
+		if err != nil {
+			return nil, err
+		}
+		if superset == nil {
+			continue
+		}
+		found := r.getPresence(superset, current)
+		if found.bucketCount > 0 {
+			counted[superset.Fingerprint] = found
+		} else {
+			found = r.getPresence(superset, model.TimeRange{To: maxTime})
+		}
+		if err := r.setMissingSpans(ctx, &subsets[index], found.newest); err != nil {
+			return nil, err
+		}
+	}
+	traceCounts, err := r.countTraces(ctx, slices.Collect(maps.Values(counted)), current)
+	for index := range subsets {
+		subset := &subsets[index]
+		subset.TraceCount, subset.SupersetTraceCount = traceCounts[subset.Fingerprint], traceCounts[*subset.SubsetOf]
+	}
+	return subsets, err
+}
+
+func getRecordKey(flow *api.Flow) registry.RecordKey {
+	return registry.RecordKey{Bucket: model.Time(flow.Bucket.UnixMilli()), Fingerprint: flow.Fingerprint}
+}
+
+// findSuperset gives subset, a record of a flow, the SubsetOf of that flow's first record. It returns the shape that
+// this names, or nil if it has expired.
+func (r *reader) findSuperset(ctx context.Context, subset *api.Flow) (*registry.Flow, error) {
+	defer r.recordProgress()
+	if subset.SubsetOf == nil {
+		flow, err := r.Registry.GetFlow(ctx, subset.Fingerprint)
+		if err == nil && flow != nil {
+			subset.SubsetOf, err = r.readSubsetOf(ctx, flow)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if subset.SubsetOf == nil {
+		return nil, registry.ErrExpired
+	}
+	return r.Registry.GetFlow(ctx, *subset.SubsetOf)
+}
+
+// readSubsetOf returns the api.Flow.SubsetOf of the first record of flow, or nil if that has expired.
+func (r *reader) readSubsetOf(ctx context.Context, flow *registry.Flow) (*model.Fingerprint, error) {
+	verdicts, err := r.readVerdicts(ctx, []registry.Flow{*flow})
+	if err != nil || verdicts[0].getKind() != subsetFlow {
+		return nil, err
+	}
+	return &verdicts[0].subsetOf, nil
+}
+
+// setMissingSpans compares subset with the record at superset. It sets nothing if one is too large for one shape.
+func (r *reader) setMissingSpans(ctx context.Context, subset *api.SubsetFlow, superset registry.RecordKey) error {
+	records, err := r.lookUpRecords(ctx, []registry.RecordKey{superset, getRecordKey(&subset.Flow)}, registry.WithoutCounts)
+	if err != nil {
+		return err
+	}
+	shapes := make([]*shape.Shape, len(records))
+	for index, record := range records {
+		shapes[index], err = r.readWholeShape(ctx, record)
+		if shapes[index] == nil || err != nil {
+			return err
+		}
+	}
+	missing := shapes[0].SubtractLabels(shapes[1])
+	for _, label := range missing {
+		subset.MissingSpanCount += label.Count
+	}
+	subset.MissingSpans, err = r.convertLabels(ctx, missing)
+	return err
+}
+
+// readWholeShape returns the shape of record without its size limit, or nil if the trace is too large for one shape.
+func (r *reader) readWholeShape(ctx context.Context, record *registry.Record) (*shape.Shape, error) {
+	stored, err := new(shape.Decoder).Decode(record.Shape)
+	if err != nil || !stored.IsTruncated() {
+		return stored, err
+	}
+	return r.readCompletedShape(ctx, record.Key, stored)
+}
+
+// convertLabels returns the first maxListedLabels of labels, and retains their memory.
+func (r *reader) convertLabels(ctx context.Context, labels []shape.LabelCount) ([]api.SpanLabel, error) {
+	converted, size := []api.SpanLabel{}, 0
+	for _, label := range takePrefix(labels, maxListedLabels) {
+		span := api.SpanLabel{
+			Service: strings.Clone(label.Service), Name: strings.Clone(label.Name), Tags: formatTags(label.Tags),
+			Count: label.Count,
+		}
+		converted = append(converted, span)
+		size += entryMemory + nameCopyCount*(len(span.Service)+len(span.Name)+len(strings.Join(span.Tags, "")))
+	}
+	return converted, r.retainMemory(ctx, size)
+}
