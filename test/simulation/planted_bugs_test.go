@@ -80,6 +80,15 @@ func listPlantedBugs() []plantedBug {
 			expectedFailure: "violations of P4",
 		},
 		{
+			name: "searching only the own shard for a larger flow",
+			change: replaceText(
+				"internal/store/materialize/novelty.go",
+				"subset.MergeMatches(best, matches)",
+				"if shard == w.shardID { subset.MergeMatches(best, matches) }",
+			),
+			expectedFailure: "violations of new",
+		},
+		{
 			name: "applying a report twice",
 			change: replaceText(
 				"internal/store/registry/reports.go",

@@ -55,6 +55,7 @@ type Config struct {
 	Encoder string `help:"Field order: ${enum}." enum:"plain,collector,go,java,python,javascript" default:"plain"`
 
 	OnceOnlyFraction  float64 `name:"once-only" default:"0.00001" help:"Fraction of traces with a unique flow."`
+	SubflowFraction   float64 `name:"subflows" help:"Fraction of finchline's flows that are another flow without one step."`
 	StragglerFraction float64 `name:"stragglers" help:"Fraction of spans delayed by up to 0.7 windows."`
 	LateFraction      float64 `name:"late" help:"Fraction of spans delayed by at least one window."`
 	MaxLateDelay      float64 `name:"max-late-delay" help:"The longest delay of those spans, in windows (default: 1.5)."`
@@ -151,6 +152,7 @@ func (c *Config) validateRanges() error {
 	checkRange("shard-count", float64(c.ShardCount), 1, maxShardCount)
 	checkRange("shard-index", float64(c.ShardIndex), 0, float64(c.ShardCount-1))
 	checkRange("once-only", c.OnceOnlyFraction, 0, 1)
+	checkRange("subflows", c.SubflowFraction, 0, 1)
 	checkRange("duplicates", c.DuplicateFraction, 0, 1)
 	checkRange("late", c.LateFraction, 0, 1)
 	checkRange("max-late-delay", c.getMaxLateDelay(), minLateDelay, 1000)
@@ -168,6 +170,9 @@ func (c *Config) validateRanges() error {
 	checkRange("incident-flows", float64(c.IncidentFlows), 0, 1e7)
 	if c.IncidentFlows > 0 && (c.Profile != ProfileFinchline || c.Flows < 2) {
 		failures = append(failures, errors.New("incident-flows requires profile finchline with at least 2 flows"))
+	}
+	if c.SubflowFraction > 0 && c.Profile != ProfileFinchline {
+		failures = append(failures, errors.New("subflows requires profile finchline"))
 	}
 	if c.IncidentFlows == 0 && c.IncidentStart+c.IncidentEnd != 0 {
 		failures = append(failures, errors.New("incident-start and incident-end require incident-flows"))

@@ -22,23 +22,27 @@ type finchlineBuilder struct {
 	serviceNames []string
 }
 
-// buildFinchlineCatalog returns flowCount flows over serviceCount services. Their structure is the same for every
+// buildFinchlineCatalog returns the flows of config. Their structure is the same for every
 // key, so that runs are comparable. Service names end in digits of key, so that runs with different seeds have
 // disjoint flows and can be verified on one cluster.
-func buildFinchlineCatalog(flowCount, incidentFlowCount, serviceCount int, key randomKey) *catalog {
-	builder, result := newFinchlineBuilder(flowCount, serviceCount, key)
+func buildFinchlineCatalog(config *Config, key randomKey) *catalog {
+	builder, result := newFinchlineBuilder(config.Flows, config.Services, key)
 	const targetSize = (finchlineMeanSpanCount - healthCheckShare) / (1 - healthCheckShare)
 	excess := 0.0 // of the weighted mean size over targetSize, which the next flows compensate
 	var roots []*call
-	for flowIndex := 1; flowIndex < flowCount; flowIndex++ {
+	for flowIndex := 1; flowIndex < config.Flows; flowIndex++ {
 		share := result.getTraceShare(flowIndex)
 		size := minFlowSpans + builder.random.ExpFloat64()*(targetSize-minFlowSpans) - excess/share/4
 		size = min(max(math.Round(size), minFlowSpans), maxTraceSpans)
-		excess += share * (size - targetSize)
-		roots = append(roots, builder.buildCallTree(flowIndex, int(size)))
-		result.addFlow(roots[flowIndex-1])
+		root := builder.drawSubflow(roots, config.SubflowFraction)
+		if root == nil {
+			root = builder.buildCallTree(flowIndex, int(size))
+		}
+		roots = append(roots, root)
+		result.addFlow(root)
+		excess += share * (float64(len(result.flows[flowIndex].spans)) - targetSize)
 	}
-	builder.addIncidentFlows(result, roots, incidentFlowCount)
+	builder.addIncidentFlows(result, roots, config.IncidentFlows)
 	result.computeShares()
 	return result
 }

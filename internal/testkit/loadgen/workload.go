@@ -41,7 +41,7 @@ func NewWorkload(config Config) (*Workload, error) {
 	var err, layoutError, floodError error
 	switch config.Profile {
 	case ProfileFinchline:
-		w.catalog = buildFinchlineCatalog(config.Flows, config.IncidentFlows, config.Services, w.key)
+		w.catalog = buildFinchlineCatalog(&config, w.key)
 	case ProfileLoops:
 		w.catalog = buildLoopsCatalog(config.Flows, config.Services, w.key)
 	case ProfileDemo:

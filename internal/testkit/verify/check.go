@@ -17,8 +17,10 @@ func (v *verifier) checkRecords(outcomes outcomeTable) {
 			}
 			if len(record.members) > 0 {
 				v.checkRecord(record, outcomes)
+				v.addNovelty(bucket, record, v.getRepresentativeShape(record))
 			}
 		}
+		v.ledger.HasOtherRecords = v.ledger.HasOtherRecords || bucket.hasOtherRecords
 	}
 }
 

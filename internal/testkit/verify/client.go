@@ -55,8 +55,9 @@ func (id hexID) String() string { return hex.EncodeToString(id[:]) }
 
 // apiBucket is an element of GET /api/v1/buckets.
 type apiBucket struct {
-	Start time.Time `json:"start"`
-	State string    `json:"state"`
+	Start      time.Time `json:"start"`
+	State      string    `json:"state"`
+	TraceCount int64     `json:"trace_count"`
 }
 
 // apiRecord is a line of GET /api/v1/buckets/{start}/representatives.
@@ -66,6 +67,9 @@ type apiRecord struct {
 	IsComplete        bool           `json:"complete"`
 	HasExternalParent bool           `json:"external_parent"`
 	MayBePartial      bool           `json:"may_be_partial"`
+	FirstSeen         time.Time      `json:"first_seen"`
+	IsNew             bool           `json:"new"`
+	SubsetOf          hexID          `json:"subset_of,omitzero"`
 	RootDuration      apiHistogram   `json:"root_duration"`
 	TraceID           hexID          `json:"trace_id"`
 	WindowStart       time.Time      `json:"window_start"`

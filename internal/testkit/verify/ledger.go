@@ -94,6 +94,10 @@ type Ledger struct {
 	ExpectedParents []ExpectedFlow
 	// ParentsFromRepeats has the entries of Stored that have external_parent although their representative is a fragment.
 	ParentsFromRepeats []StoredFlow
+	// Novelties has an entry for each of Stored, or none if the run began before format version 6.
+	Novelties []StoredNovelty
+	// HasOtherRecords is true if the cluster has had records of another client or shard.
+	HasOtherRecords bool
 }
 
 // WriteLedger writes ledger to the file at path.

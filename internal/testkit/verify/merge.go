@@ -67,6 +67,7 @@ func MergeLedgers(ledgers []*Ledger) (*Report, error) {
 	checkExternalParents(ledgers, &violations)
 	if !slices.ContainsFunc(ledgers, func(ledger *Ledger) bool { return ledger.HasUnsealedBuckets }) {
 		checkFlows(ledgers, &violations)
+		checkNovelty(ledgers, &violations)
 		report.checkTotals(ledgers, &violations)
 	}
 	report.Violations = violations.Violations

@@ -19,8 +19,10 @@ type observedBucket struct {
 	isSealed bool
 	// lastUnsealedMs and sealedMs are the cluster times of the polls before and after sealing. 0 means no such poll.
 	lastUnsealedMs, sealedMs int64
-	nextReadTime             time.Time
-	readCount                int
+	// retainedFromAtSealMs is the oldest bucket of the first list that showed this one sealed.
+	retainedFromAtSealMs int64
+	nextReadTime         time.Time
+	readCount            int
 	// lastOpenTime, unless zero, is the local time before the last poll that showed the bucket open.
 	lastOpenTime time.Time
 	// hasSealedRead is true after a read since sealing, and hasFinalRead if such a read had all records.
@@ -32,6 +34,8 @@ type observedBucket struct {
 	// shape has may_be_partial.
 	lastIncompleteMs int64
 	hasTornShapes    bool
+	// hasOtherRecords is true if a read had a record that the ledger will lack.
+	hasOtherRecords bool
 }
 
 func (v *verifier) getPollInterval() time.Duration {
@@ -72,6 +76,7 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 	for _, listed := range list.Buckets {
 		startMs := listed.Start.UnixMilli()
 		if startMs < max(firstMs, v.retainedFromMs) {
+			v.ledger.HasOtherRecords = v.ledger.HasOtherRecords || listed.TraceCount > 0
 			continue
 		}
 		if v.buckets[startMs] == nil {
@@ -80,7 +85,11 @@ func (v *verifier) pollBuckets(ctx context.Context) error {
 		if listed.State == "open" {
 			v.buckets[startMs].lastOpenTime = pollTime
 		}
-		if bucket := v.buckets[startMs]; v.updateState(bucket, listed.State, nowMs) {
+		bucket := v.buckets[startMs]
+		if !bucket.isSealed {
+			bucket.retainedFromAtSealMs = list.Buckets[0].Start.UnixMilli()
+		}
+		if v.updateState(bucket, listed.State, nowMs) {
 			due = append(due, bucket)
 		}
 	}

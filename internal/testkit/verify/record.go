@@ -19,12 +19,22 @@ func (h recordHeader) String() string {
 		h.fingerprint, h.traceID, formatTime(h.windowStartMs), formatTime(h.storedAtMs), h.isComplete)
 }
 
+// verdict has the fields new and subset_of. It is zero until the cluster sets one of them.
+type verdict struct {
+	isNew    bool
+	subsetOf hexID
+}
+
 // observedRecord is the state of a record in its latest read.
 type observedRecord struct {
 	recordHeader
 	lastRead        int // the bucket's readCount
 	occurrenceCount int64
 	isTruncated     bool
+	firstSeenMs     int64
+	verdict         verdict
+	// isAnnounced is true if the record is complete or has an external parent.
+	isAnnounced     bool
 	unresolvedLinks []hexID
 	// hasParentFromRepeat selects the record for Ledger.ParentsFromRepeats.
 	hasParentFromRepeat bool
@@ -54,6 +64,8 @@ func (v *verifier) observeRecord(bucket *observedBucket, line *apiRecord) {
 		},
 		lastRead: bucket.readCount, occurrenceCount: line.OccurrenceCount,
 		isTruncated: line.IsTruncated, unresolvedLinks: line.UnresolvedLinks,
+		firstSeenMs: line.FirstSeen.UnixMilli(), verdict: verdict{line.IsNew, line.SubsetOf},
+		isAnnounced: line.IsComplete || line.HasExternalParent,
 	}
 	_, isOwn := v.workload.FindTrace(line.TraceID)
 	if isOwn {
@@ -83,6 +95,7 @@ func (v *verifier) observeRecord(bucket *observedBucket, line *apiRecord) {
 	if isOwn {
 		bucket.records[line.Fingerprint] = current
 	}
+	bucket.hasOtherRecords = bucket.hasOtherRecords || len(current.members) == 0
 }
 
 // compareReads checks P3 for two reads of one fingerprint, and carries the history of previous over to current.
@@ -96,6 +109,8 @@ func (v *verifier) compareReads(previous, current *observedRecord) {
 		return
 	case len(current.members) == 0:
 		return
+	case previous.verdict != current.verdict && (previous.verdict != verdict{} || previous.sealedMemberCount > 0):
+		v.addRecordViolation(RuleNovelty, current, "its verdict changed from %+v to %+v", previous.verdict, current.verdict)
 	case previous.sealedMemberCount > 0:
 		current.sealedMemberCount = previous.sealedMemberCount
 		if previous.occurrenceCount != current.occurrenceCount {

@@ -39,6 +39,7 @@ type referenceTrace struct {
 	linkedMembers        []*referenceTrace // of the last read, since a group only grows
 	fingerprint          hexID
 	forest               *forest
+	labels               *FlowLabels
 	// duration is negative if the trace has none.
 	duration time.Duration
 }
@@ -216,8 +217,8 @@ func (s *referenceServer) identifyTrace(trace *referenceTrace) {
 		trace.duration = max(trace.duration, time.Duration(span.EndTimestamp()-span.StartTimestamp()))
 	}
 	threshold := identity.findThreshold(trace.duration)
-	form := trace.forest.formatCanonicalForm(getTestTagKeys(), identity.MaxSiblingCount, threshold)
-	trace.fingerprint = xxh3.HashString128(form).Bytes()
+	form, labels := trace.forest.formatCanonicalForm(getTestTagKeys(), identity.MaxSiblingCount, threshold)
+	trace.fingerprint, trace.labels = xxh3.HashString128(form).Bytes(), labels
 }
 
 func (r *referenceRecord) addDuration(trace *referenceTrace) {
@@ -291,6 +292,7 @@ func (s *referenceServer) serveRecords(request *http.Request) ([]any, error) {
 		return nil, errors.New("unreadable")
 	}
 	records := s.listRecords(start)
+	s.judgeRecords(records)
 	if s.editRecords != nil && len(records) > 0 {
 		records = s.editRecords(records, s.isSealed(start))
 	}
@@ -336,7 +338,7 @@ func (s *referenceServer) serveBuckets(*http.Request) ([]any, error) {
 		} else if getClusterTime().Sub(start) >= testBucket {
 			state = "closing"
 		}
-		buckets = append(buckets, apiBucket{start, state})
+		buckets = append(buckets, apiBucket{Start: start, State: state})
 	}
 	return []any{map[string]any{"buckets": buckets}}, nil
 }
@@ -354,7 +356,7 @@ func (s *referenceServer) serveStatistics(*http.Request) ([]any, error) {
 func (s *referenceServer) serveSettings(*http.Request) ([]any, error) {
 	return []any{map[string]any{
 		"window": testWindow.String(), "bucket": testBucket.String(), "lookback": testLookback.String(),
-		"tag_keys": getTestTagKeys(), "format_version": 5, "applied": s.identities.Applied,
+		"tag_keys": getTestTagKeys(), "format_version": 6, "applied": s.identities.Applied,
 		"retention": s.identities.Retention,
 	}}, nil
 }

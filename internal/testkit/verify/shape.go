@@ -32,6 +32,7 @@ type shape struct {
 	isComplete, hasExternalParent bool
 	// timedSpans has the spans whose longest gives the trace its duration.
 	timedSpans loadgen.SpanSet
+	labels     *FlowLabels
 }
 
 // getShapeKey returns the key for the given spans of trace in the bucket that starts at bucketMs.
@@ -67,9 +68,10 @@ func (v *verifier) getShape(trace loadgen.TraceNumber, key shapeKey) shape {
 		}
 	}
 	spans := newForest(selected)
-	form := spans.formatCanonicalForm(v.config.TagKeys, key.maxSiblingCount, key.threshold)
+	form, labels := spans.formatCanonicalForm(v.config.TagKeys, key.maxSiblingCount, key.threshold)
 	result := shape{
 		hash: xxh3.HashString(form), isComplete: spans.isComplete(), hasExternalParent: spans.hasExternalParent(),
+		labels: labels,
 	}
 	for _, span := range spans.listTimedSpans() {
 		result.timedSpans |= 1 << slices.Index(all, span)
@@ -138,26 +140,37 @@ func (f *forest) listTimedSpans() []resolvedSpan {
 	return f.roots
 }
 
-// formatCanonicalForm returns a text that is equal for two traces exactly if they are the same flow. threshold is the
-// highest duration threshold that the trace reaches, or 0.
-func (f *forest) formatCanonicalForm(tagKeys []string, maxSiblingCount int, threshold time.Duration) string {
-	var formatTrees func(tops []resolvedSpan, maxEqualCount int) string
-	formatTrees = func(tops []resolvedSpan, maxEqualCount int) string {
+// formatCanonicalForm returns a text that is equal for two traces exactly if they are the same flow, and the labels in
+// that text. threshold is the highest duration threshold that the trace reaches, or 0.
+func (f *forest) formatCanonicalForm(
+	tagKeys []string, maxSiblingCount int, threshold time.Duration,
+) (string, *FlowLabels) {
+	var formatTrees func(tops []resolvedSpan, maxEqualCount int) (string, []uint64)
+	formatTrees = func(tops []resolvedSpan, maxEqualCount int) (_ string, labels []uint64) {
 		var forms []string
 		counts := map[string]int{}
 		for _, top := range tops {
 			children := slices.DeleteFunc(slices.Clone(f.spans), func(span resolvedSpan) bool {
 				return span.ParentSpanID() != top.SpanID()
 			})
-			form := formatLabel(top, tagKeys) + formatTrees(children, maxSiblingCount)
+			label := formatLabel(top, tagKeys)
+			childForm, childLabels := formatTrees(children, maxSiblingCount)
+			form := label + childForm
 			if counts[form]++; maxEqualCount == 0 || counts[form] <= maxEqualCount {
-				forms = append(forms, form)
+				forms, labels = append(forms, form), append(append(labels, xxh3.HashString(label)), childLabels...)
 			}
 		}
 		slices.Sort(forms)
-		return "[" + strings.Join(forms, ",") + "]"
+		return "[" + strings.Join(forms, ",") + "]", labels
 	}
-	return formatTrees(f.roots, 0) + formatTrees(f.orphans, 0) + threshold.String()
+	rootForm, rootLabels := formatTrees(f.roots, 0)
+	orphanForm, orphanLabels := formatTrees(f.orphans, 0)
+	labels := &FlowLabels{Labels: slices.Concat(rootLabels, orphanLabels), Threshold: threshold, MergesSiblings: maxSiblingCount > 0}
+	slices.Sort(labels.Labels)
+	for _, root := range f.roots {
+		labels.Roots = append(labels.Roots, xxh3.HashString(formatLabel(root, tagKeys)))
+	}
+	return rootForm + orphanForm + threshold.String(), labels
 }
 
 func formatLabel(span resolvedSpan, tagKeys []string) string {

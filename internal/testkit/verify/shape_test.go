@@ -24,7 +24,7 @@ func parseSpans(text string) []resolvedSpan {
 }
 
 func TestCanonicalFormOfStructures(t *testing.T) {
-	base := newForest(parseSpans("10a 21b 31c")).formatCanonicalForm(nil, 0, 0)
+	base, _ := newForest(parseSpans("10a 21b 31c")).formatCanonicalForm(nil, 0, 0)
 	for text, expected := range map[string]struct{ isSameFlow, isComplete bool }{
 		"57c 67b 70a":     {true, true},
 		"10a 21b 31c 41c": {false, true},
@@ -33,14 +33,16 @@ func TestCanonicalFormOfStructures(t *testing.T) {
 		"10a 21b 30c":     {false, false},
 	} {
 		spans := newForest(parseSpans(text))
-		require.Equal(t, expected.isSameFlow, spans.formatCanonicalForm(nil, 0, 0) == base, text)
+		form, _ := spans.formatCanonicalForm(nil, 0, 0)
+		require.Equal(t, expected.isSameFlow, form == base, text)
 		require.Equal(t, expected.isComplete, spans.isComplete(), text)
 	}
 }
 
 func TestCanonicalFormLimitsEqualChildrenFromTheLeavesUp(t *testing.T) {
 	formatForm := func(text string, maxSiblingCount int) string {
-		return newForest(parseSpans(text)).formatCanonicalForm(nil, maxSiblingCount, 0)
+		form, _ := newForest(parseSpans(text)).formatCanonicalForm(nil, maxSiblingCount, 0)
+		return form
 	}
 	require.Equal(t, formatForm("10a 21b 32c", 0), formatForm("10a 21b 32c 41b 54c 64c", 1))
 	require.Equal(t, formatForm("10a 21b 31b", 0), formatForm("10a 21b 31b 41b", 2))

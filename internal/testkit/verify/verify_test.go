@@ -107,6 +107,7 @@ func TestCorrectServerPassesWithExactCounts(t *testing.T) {
 		"load ended early": func(s *scenario) { s.load.Duration, s.loadTimeout = 0, 9*time.Second },
 		"small samples":    func(s *scenario) { s.checks.SampleSize = 2 },
 		"identity change":  (*scenario).scheduleIdentityChange,
+		"subflows":         func(s *scenario) { s.load.SubflowFraction = 0.5 },
 		"batch links":      func(s *scenario) { s.load.BatchLinkFraction, s.checks.SampleSize = 0.2, 4 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -101,6 +101,9 @@ func drawLoad(settings model.Settings) loadgen.Config {
 		Flood:      drawFlood(),
 		FloodRatio: 0.1,
 	}
+	if load.Profile == loadgen.ProfileFinchline && load.Seed%2 == 0 {
+		load.SubflowFraction = 0.4
+	}
 	if rand.N(4) == 0 {
 		// Some spans then open a second window, and some are late only because of an earlier late span.
 		load.LateFraction, load.MaxLateDelay = 0.4, 1.8*float64(settings.Window+settings.Lookback)/float64(settings.Window)
