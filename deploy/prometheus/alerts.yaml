@@ -134,6 +134,12 @@ groups:
         annotations:
           summary: Link groups have reached a size limit.
           runbook: docs/operations.md#runbook
+      - alert: FlowdedupSubsetFlows
+        expr: sum by (job) (increase(flowdedup_materialize_subset_flows_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A known flow has occurred without some of its spans. Run flowdedup changes.
+          runbook: docs/new-flows.md
       - alert: FlowdedupExportLagging
         expr: max by (job) (flowdedup_export_lag_seconds) > 600
         for: 5m

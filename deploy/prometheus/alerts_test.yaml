@@ -135,6 +135,18 @@ tests:
       - eval_time: 60m
         expr: count(ALERTS{alertname="FlowdedupGroupsTruncated", alertstate="firing"})
         exp_samples: [{labels: "{}", value: 1}]
+  # The restart of one node resets its counter, which is no subset.
+  - interval: 1m
+    input_series:
+      - {series: 'flowdedup_materialize_subset_flows_total{instance="a"}', values: 5+0x9 0+0x70}
+      - {series: 'flowdedup_materialize_subset_flows_total{instance="b"}', values: 0+0x29 1+0x50}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupSubsetFlows, exp_alerts: []}
+      - {eval_time: 62m, alertname: FlowdedupSubsetFlows, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 31m
+        expr: count(ALERTS{alertname="FlowdedupSubsetFlows", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
     input_series:
       - {series: 'flowdedup_export_lag_seconds', values: 5+0x29 700+0x30}
