@@ -163,7 +163,8 @@ func TestRecordThatARepeatAnnouncesIsJudged(t *testing.T) {
 		flows := readFlowsByName(c, arrival)
 		requireSubset(t, whole, flows["GET"])
 		requireNew(t, flows["POST"])
-		arrival = sendSpansOfKind(t, c, ptrace.SpanKindServer, harness.Span{Trace: harness.NewTraceID(20), Parent: 9, Name: "PUT"})
+		arrival = sendSpansOfKind(t, c, ptrace.SpanKindServer,
+			harness.Span{Trace: harness.NewTraceID(20), Parent: 9, Name: "PUT"})
 		requireSubset(t, flows["POST"], readFlowsByName(c, arrival)["PUT"])
 	})
 }

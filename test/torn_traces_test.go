@@ -117,7 +117,7 @@ func TestTornTraceIsASubsetAndARealFlowIsNew(t *testing.T) {
 				checkout := harness.Span{Name: "checkout"}
 				whole := readFlowsByName(c, c.SendSpans(buildChain(1, checkout, harness.Span{Service: "payment"})...))["checkout"]
 				startScenario(t, c, client)
-				flows := readFlowsByName(c, c.SendSpans(append(buildChain(2, checkout), buildChain(3, harness.Span{Name: "real"})...)...))
+				flows := readFlowsByName(c, c.SendSpans(append(buildChain(2, checkout), buildFan(3, "real")...)...))
 				requireSubset(t, whole, flows["checkout"])
 				requireNew(t, flows["real"])
 			})
@@ -134,7 +134,7 @@ func TestBlockedQueueMarksNoOtherService(t *testing.T) {
 			services = append(services, fmt.Sprintf("%c%c-api", 'a'+number/26, 'a'+number%26))
 		}
 		blockQueue(t, c, gateway, services...)
-		flow := readFlowsByName(c, c.SendSpans(buildChain(1, harness.Span{Service: "aa-api", Name: "unrelated"})...))["unrelated"]
+		flow := storeFlow(c, buildChain(1, harness.Span{Service: "aa-api", Name: "unrelated"}))
 		requireNew(t, flow)
 		require.False(t, flow.MayBePartial)
 	})

@@ -9,7 +9,7 @@ import (
 )
 
 // A record is marked if it may be partial. From format version 6 on, a flow is known from its first record, which has a
-// verdict, and this file counts every record as unmarked. In earlier buckets a flow is new in its first unmarked record.
+// verdict, and every record counts as unmarked here. In earlier buckets a flow is new in its first unmarked record.
 // The registry stores the marks from format version 5 on. Before that, they are derived from the periods of refusal.
 
 // findUnmarked reports for each of flows whether it has an unmarked record in buckets. It reads records only where a

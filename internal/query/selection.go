@@ -79,7 +79,8 @@ func (s *selection) hasFilter() bool {
 func matchesFlag(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
 
 func (s *selection) matchesHeader(record *registry.Record) bool {
-	return matchesFlag(s.isComplete, record.IsComplete) && matchesFlag(s.isSubset, record.Novelty == registry.SubsetFlow) &&
+	return matchesFlag(s.isComplete, record.IsComplete) &&
+		matchesFlag(s.isSubset, record.Novelty == registry.SubsetFlow) &&
 		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
 		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
 		(s.after == nil || *s.after != record.Key.Fingerprint)

@@ -9,8 +9,8 @@ import (
 )
 
 // Whether a flow is new is known only once all shards have stored the records that opened no later than its first one.
-// Until then that record has the novelty PendingFlow, and is in a batch of first records, which holds the shard's cursor and
-// so the sealing. The batches also have the first records of the incomplete shapes, for the shape index.
+// Until then that record has the novelty PendingFlow, and is in a batch of first records, which holds the shard's
+// cursor and so the sealing. The batches also have the first records of the incomplete shapes, for the shape index.
 
 // Novelty tells whether a record announces its flow.
 type Novelty uint8

@@ -15,8 +15,8 @@ func (s *Shard) hasStoredVersion5Records(state *ShardState) bool {
 	return HasNovelty(s.view.GetState(), state.getStoredTo())
 }
 
-// MarkVersion5FirstRecords gives the mark Partial to the records with NoNovelty that would announce their flows with the
-// marks from SetMarks.
+// MarkVersion5FirstRecords gives the mark Partial to the records with NoNovelty that would announce their flows with
+// the marks from SetMarks.
 func (w *Writer) MarkVersion5FirstRecords() error {
 	records := slices.DeleteFunc(slices.Clone(w.records), func(record *Record) bool {
 		return record.Novelty != NoNovelty || record.Mark != Whole || !record.IsAnnounced()

@@ -43,7 +43,8 @@ func drawBaseFlow(number uint64) []shape.Label {
 
 // dropLabels keeps the root, and each other label with the probability keptShare.
 func dropLabels(random *rand.Rand, labels []shape.Label, keptShare float64) []shape.Label {
-	return append(labels[:1], slices.DeleteFunc(labels[1:], func(shape.Label) bool { return random.Float64() > keptShare })...)
+	isDropped := func(shape.Label) bool { return random.Float64() > keptShare }
+	return labels[:1+len(slices.DeleteFunc(labels[1:], isDropped))]
 }
 
 // workloads has functions that return the labels of the shape number.

@@ -157,7 +157,8 @@ func TestTornTraceOfAKnownFlowIsASubset(t *testing.T) {
 			}
 			torn := buildRecord(t, kept, rules)
 			if torn.isAnnounced() && torn.Fingerprint != whole.Fingerprint {
-				require.Equal(t, whole.Fingerprint, findMatch(index, torn, rules).Fingerprint, "seed %d: %v of %v", seed, kept, spans)
+				match := findMatch(index, torn, rules)
+				require.Equal(t, whole.Fingerprint, match.Fingerprint, "seed %d: %v of %v", seed, kept, spans)
 				checkedCount++
 			}
 		}

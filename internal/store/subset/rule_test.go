@@ -56,7 +56,9 @@ func listServices(count int) string {
 func TestRule(t *testing.T) {
 	plain, merging := new(model.IdentityRules), &model.IdentityRules{MaxSiblingCount: 2}
 	banded := &model.IdentityRules{DurationThresholds: []time.Duration{10 * time.Second}}
-	ignoring := &model.IdentityRules{NameRules: []model.NameRule{{Pattern: "dns", IsIgnored: true}}, KeepsIgnoredLabels: true}
+	ignoring := &model.IdentityRules{
+		NameRules: []model.NameRule{{Pattern: "dns", IsIgnored: true}}, KeepsIgnoredLabels: true,
+	}
 	calls := buildFan("checkout call call call")
 	for index := range uint64(3) {
 		calls = append(calls, span{id: 10 + index, parent: 2 + index, service: "database", name: "query"})

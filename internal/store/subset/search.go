@@ -89,5 +89,6 @@ func (s *chunkSearch) isInTruncated(rank uint16) bool {
 		return !hasToken(getPresenceToken(service)) && !hasToken(getOmissionToken(service))
 	}
 	return hasToken(anyOmissionToken) ||
-		!slices.ContainsFunc(s.candidate.Tokens, lacksLabel) && !slices.ContainsFunc(s.candidate.OmittedServices, lacksService)
+		!slices.ContainsFunc(s.candidate.Tokens, lacksLabel) &&
+			!slices.ContainsFunc(s.candidate.OmittedServices, lacksService)
 }

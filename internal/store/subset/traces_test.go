@@ -82,8 +82,8 @@ func buildRecord(t testing.TB, spans []span, rules *model.IdentityRules) *record
 	return result
 }
 
-// generateSpans returns a tree with few distinct labels, in which some spans share an ID. The root has an external parent
-// in one of four. One in ten has names so long that its shape is truncated.
+// generateSpans returns a tree with few distinct labels, in which some spans share an ID. The root has an external
+// parent in one of four. One in ten has names so long that its shape is truncated.
 func generateSpans(random *rand.Rand) (spans []span) {
 	nodeCount, isLarge := 1+random.Uint64N(7), random.IntN(10) == 0
 	if isLarge {
@@ -136,7 +136,8 @@ func skipYield() {}
 func addRecords(index subset.Index, end model.Time, maxTokenCount int, records ...*record) subset.Index {
 	var containers []subset.Container
 	for _, added := range records {
-		container, isValid := subset.NewContainer(added.Fingerprint, model.TimeRange{From: added.start, To: end}, added.stored)
+		lifetime := model.TimeRange{From: added.start, To: end}
+		container, isValid := subset.NewContainer(added.Fingerprint, lifetime, added.stored)
 		if isValid {
 			containers = append(containers, container)
 		}

@@ -55,7 +55,7 @@ type Config struct {
 	Encoder string `help:"Field order: ${enum}." enum:"plain,collector,go,java,python,javascript" default:"plain"`
 
 	OnceOnlyFraction  float64 `name:"once-only" default:"0.00001" help:"Fraction of traces with a unique flow."`
-	SubflowFraction   float64 `name:"subflows" help:"Fraction of finchline's flows that are another flow without one step."`
+	SubflowFraction   float64 `name:"subflows" help:"Fraction of finchline's flows that lack one step of another."`
 	StragglerFraction float64 `name:"stragglers" help:"Fraction of spans delayed by up to 0.7 windows."`
 	LateFraction      float64 `name:"late" help:"Fraction of spans delayed by at least one window."`
 	MaxLateDelay      float64 `name:"max-late-delay" help:"The longest delay of those spans, in windows (default: 1.5)."`

@@ -154,7 +154,7 @@ func (c *noveltyCheck) checkVerdictCount(life flowLife) {
 		switch {
 		case record.IsNew && record.SubsetOf != [16]byte{}:
 			c.violations.addViolation(RuleNovelty, "%s: it is both new and a subset", record)
-		case record.hasVerdict() && !(isFirst && record.IsAnnounced):
+		case record.hasVerdict() && (!isFirst || !record.IsAnnounced):
 			c.violations.addViolation(RuleNovelty, "%s: it is not the first record of a flow", record)
 		case !record.hasVerdict() && isFirst && record.IsAnnounced && life.hasFirstRecord() &&
 			(record == life[0] || life[0].BucketMs >= c.expiredBeforeMs):
@@ -176,7 +176,8 @@ func compareContainers(a, b *StoredNovelty) int {
 
 // findContainer returns the first record of the best shape that certainly contains candidate, or nil.
 func (c *noveltyCheck) findContainer(candidate *StoredNovelty) (best *StoredNovelty) {
-	rarest := slices.MinFunc(candidate.Labels.Labels, func(a, b uint64) int { return len(c.byLabel[a]) - len(c.byLabel[b]) })
+	compareFrequencies := func(a, b uint64) int { return len(c.byLabel[a]) - len(c.byLabel[b]) }
+	rarest := slices.MinFunc(candidate.Labels.Labels, compareFrequencies)
 	for _, life := range c.byLabel[rarest] {
 		if isContainedIn(candidate, life) && life.wasRetainedFor(candidate) &&
 			(best == nil || compareContainers(life[0], best) < 0) {
@@ -195,7 +196,9 @@ func (c *noveltyCheck) checkVerdict(candidate *StoredNovelty) {
 		return
 	}
 	lives := c.lives[candidate.SubsetOf]
-	index := slices.IndexFunc(lives, func(life flowLife) bool { return life.hasFirstRecord() && isContainedIn(candidate, life) })
+	index := slices.IndexFunc(lives, func(life flowLife) bool {
+		return life.hasFirstRecord() && isContainedIn(candidate, life)
+	})
 	switch {
 	case index < 0 && (!c.hasUnknownRecords || isCertainlyNoContainer(candidate, lives)):
 		c.violations.addViolation(RuleNovelty, "%s: subset_of names no earlier shape that has its labels", candidate)

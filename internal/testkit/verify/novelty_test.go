@@ -83,11 +83,21 @@ func TestDetectsNoveltyDefects(t *testing.T) {
 		"it is a subset of": newRecordDefect(func(record *referenceRecord, _ bool) {
 			record.IsNew, record.SubsetOf = record.IsNew || record.SubsetOf != hexID{}, hexID{}
 		}),
-		"has no verdict":              newRecordDefect(func(record *referenceRecord, _ bool) { record.IsNew = false }),
-		"not the first record":        newRecordDefect(func(record *referenceRecord, _ bool) { record.IsNew = record.SubsetOf == hexID{} }),
-		"its flow is retained":        newRecordDefect(func(record *referenceRecord, _ bool) { record.FirstSeen = record.Bucket }),
-		"both new and a subset":       newRecordDefect(func(record *referenceRecord, _ bool) { record.IsNew = record.IsNew || record.SubsetOf != hexID{} }),
-		"names no earlier shape":      replaceContainer(func(part, whole *referenceTrace) bool { return !isReferenceSubset(part, whole) }),
+		"has no verdict": newRecordDefect(func(record *referenceRecord, _ bool) {
+			record.IsNew = false
+		}),
+		"not the first record": newRecordDefect(func(record *referenceRecord, _ bool) {
+			record.IsNew = record.SubsetOf == hexID{}
+		}),
+		"its flow is retained": newRecordDefect(func(record *referenceRecord, _ bool) {
+			record.FirstSeen = record.Bucket
+		}),
+		"both new and a subset": newRecordDefect(func(record *referenceRecord, _ bool) {
+			record.IsNew = record.IsNew || record.SubsetOf != hexID{}
+		}),
+		"names no earlier shape": replaceContainer(func(part, whole *referenceTrace) bool {
+			return !isReferenceSubset(part, whole)
+		}),
 		"the smallest shape that has": replaceContainer(isReferenceSubset),
 		"its verdict changed": newRecordDefect(func(record *referenceRecord, isSealed bool) {
 			if !isSealed && record.SubsetOf != (hexID{}) {

@@ -165,7 +165,9 @@ func (f *forest) formatCanonicalForm(
 	}
 	rootForm, rootLabels := formatTrees(f.roots, 0)
 	orphanForm, orphanLabels := formatTrees(f.orphans, 0)
-	labels := &FlowLabels{Labels: slices.Concat(rootLabels, orphanLabels), Threshold: threshold, MergesSiblings: maxSiblingCount > 0}
+	labels := &FlowLabels{
+		Labels: slices.Concat(rootLabels, orphanLabels), Threshold: threshold, MergesSiblings: maxSiblingCount > 0,
+	}
 	slices.Sort(labels.Labels)
 	for _, root := range f.roots {
 		labels.Roots = append(labels.Roots, xxh3.HashString(formatLabel(root, tagKeys)))
