@@ -140,7 +140,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 	}
 	outcome := p.Outcome
 	t.plan = newPlan()
-	t.commitCount++
+	t.hasCommitted = true
 	t.lease.Release()
 	return t.commitOutcome(ctx, writer, outcome)
 }

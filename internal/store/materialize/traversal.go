@@ -22,8 +22,9 @@ type traversal struct {
 	groups    map[registry.RecordKey]*group
 	plan      plan
 	// planLimit is getPlanLimit.
-	planLimit   int
-	commitCount int
+	planLimit int
+	// hasCommitted is true if a plan has committed since the current batch of groups began.
+	hasCommitted bool
 	// provisionalBuckets lists the provisional groups that existed when the traversal began.
 	provisionalBuckets []model.Time
 	// lease serves all reads of the shard, and is released before each commit.
@@ -54,14 +55,22 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		}
 		finished = append(finished, tasks[index].ID)
 	}
-	if err := t.runQueues(ctx, tasks, isFrontier); err != nil {
+	batcher, groupCount := newGroupBatcher(tasks), batchGrowthFactor
+	for isFrontier && groupCount < batcher.countRemainingGroups() {
+		var err error
+		if groupCount, err = t.runBatch(ctx, batcher, groupCount); err != nil {
+			return err
+		}
+	}
+	t.hasCommitted = false
+	if err := t.runQueues(ctx, batcher.takeBatch(batcher.countRemainingGroups()), isFrontier); err != nil {
 		return err
 	}
 	var err error
 	if isFrontier {
 		err = t.followAdditions(ctx)
 	}
-	if err != nil && t.commitCount > 0 {
+	if err != nil && t.hasCommitted {
 		return err
 	}
 	// A failed lookup leaves the plan valid. Committing it saves the levels that were followed.
@@ -69,11 +78,34 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 	return errors.Join(err, t.commitPlan(ctx))
 }
 
+// runBatch follows the next groupCount groups of batcher, and returns the number of groups that fit in the plan next.
+func (t *traversal) runBatch(ctx context.Context, batcher *groupBatcher, groupCount int) (int, error) {
+	previousWeight := t.plan.weight
+	t.hasCommitted = false
+	err := t.runQueues(ctx, batcher.takeBatch(groupCount), true)
+	if err == nil {
+		err = t.followAdditions(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	// Groups that exceed a plan are followed together, because those of a hub then share each plan.
+	if t.hasCommitted || t.plan.followedCount < len(t.plan.additions) {
+		return batcher.countRemainingGroups(), t.commitPlan(ctx)
+	}
+	groupWeight := (t.plan.weight-previousWeight)/groupCount + 1
+	if t.plan.weight > t.planLimit*3/4 {
+		err = t.commitPlan(ctx)
+	}
+	// A batch takes half of the remaining weight, because its groups may be larger than the previous ones.
+	return min(max((t.planLimit-t.plan.weight)/(2*groupWeight), 1), batchGrowthFactor*groupCount), err
+}
+
 // runQueues performs tasks. A plan takes all its second links before any further one. Otherwise members that
 // enforceBudgets removes could displace guaranteed ones.
 func (t *traversal) runQueues(ctx context.Context, tasks []registry.Task, isFrontier bool) error {
 	for _, queue := range []registry.Queue{registry.DirectLinks, registry.SecondLinks, registry.IndirectLinks} {
-		if queue == registry.SecondLinks && isFrontier && t.commitCount == 0 {
+		if queue == registry.SecondLinks && isFrontier && !t.hasCommitted {
 			if err := t.followNextLevel(ctx, t.newDescent(), queue); err != nil {
 				return err
 			}
@@ -91,7 +123,7 @@ func (t *traversal) runQueues(ctx context.Context, tasks []registry.Task, isFron
 // level of a long chain then costs no fetch and no commit, and no lookup if it was predicted.
 func (t *traversal) followAdditions(ctx context.Context) error {
 	firstLookup, path := t.cache.missCount, t.newDescent()
-	for t.cache.missCount-firstLookup < maxPlanLookups && t.commitCount == 0 &&
+	for t.cache.missCount-firstLookup < maxPlanLookups && !t.hasCommitted &&
 		t.plan.followedCount < len(t.plan.additions) {
 		if err := t.followNextLevel(ctx, path, registry.IndirectLinks); err != nil {
 			return err
@@ -113,7 +145,7 @@ func (t *traversal) followNextLevel(ctx context.Context, path *descent, queue re
 	}
 	t.plan.closedCount = end
 	err := path.followLevel(ctx, next)
-	if err == nil && t.commitCount == 0 {
+	if err == nil && !t.hasCommitted {
 		t.plan.followedCount = end
 	}
 	return err

@@ -1,0 +1,50 @@
+package materialize
+
+import (
+	"slices"
+
+	"flowdedup/internal/store/registry"
+)
+
+// A link to a member that a later plan adds is unresolved meanwhile. That costs every replica a row and its rewrite,
+// which is more than the member itself. So a traversal follows only as many groups together as fit in its plan whole.
+
+// batchGrowthFactor is the size of the first batch of groups, and the most by which the next one is larger.
+const batchGrowthFactor = 16
+
+// groupBatcher divides the members of tasks into batches, by record.
+type groupBatcher struct {
+	tasks []registry.Task
+	// ranks numbers the records in the order of their first members. The batches so far have those below endRank.
+	ranks   map[registry.RecordKey]int
+	endRank int
+}
+
+func newGroupBatcher(tasks []registry.Task) *groupBatcher {
+	b := &groupBatcher{tasks: tasks, ranks: map[registry.RecordKey]int{}}
+	for _, task := range tasks {
+		for _, member := range task.Members {
+			if _, isRanked := b.ranks[member.Record]; !isRanked {
+				b.ranks[member.Record] = len(b.ranks)
+			}
+		}
+	}
+	return b
+}
+
+func (b *groupBatcher) countRemainingGroups() int { return len(b.ranks) - b.endRank }
+
+// takeBatch returns the tasks with only their members of the next groupCount groups.
+func (b *groupBatcher) takeBatch(groupCount int) []registry.Task {
+	firstRank, batch := b.endRank, slices.Clone(b.tasks)
+	b.endRank += min(groupCount, b.countRemainingGroups())
+	for index := range batch {
+		batch[index].Members = nil
+		for _, member := range b.tasks[index].Members {
+			if rank := b.ranks[member.Record]; rank >= firstRank && rank < b.endRank {
+				batch[index].Members = append(batch[index].Members, member)
+			}
+		}
+	}
+	return batch
+}
