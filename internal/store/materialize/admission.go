@@ -118,9 +118,7 @@ func (t *traversal) admitNeighbors(
 		if t.isPlanFull() {
 			return index
 		}
-		if candidate.watchDeadline != 0 {
-			t.planWatch(v.record, queue, candidate.id, candidate.watchDeadline)
-		}
+		t.planWatch(v.record, queue, candidate.id, candidate.watchedStarts)
 		if t.isInReach(g, v, trace, candidate) && !t.isMember(snapshot, g, v.record, candidate.number) {
 			t.admitMember(addition{group: g, visit: v, queue: queue, isLeaf: candidate.isLeaf}, trace, candidate)
 		}

@@ -60,7 +60,7 @@ func (t *traversal) hasOtherSource(id model.TraceID, parent model.TraceKey) bool
 // watchLeafLinks plans the watch that following leaf would plan for the group of added, if the ID of parent can still
 // open a window that the links of leaf would mean.
 func (t *traversal) watchLeafLinks(added *addition, leaf *neighbor, parent model.TraceKey) {
-	if deadline := t.getWatchDeadline(leaf.Start, parent.Start); deadline != 0 && len(leaf.LinkTargets) > 0 {
-		t.planWatch(added.record, getNextQueue(added.queue), parent.ID, deadline)
+	if len(leaf.LinkTargets) > 0 {
+		t.planWatch(added.record, getNextQueue(added.queue), parent.ID, t.getWatchedStarts(leaf.Start, parent.Start))
 	}
 }

@@ -25,14 +25,10 @@ func (s *Service) getLinkedStarts(sourceStart model.Time) model.TimeRange {
 	return model.TimeRange{From: sourceStart.Add(-s.settings.Lookback), To: sourceStart.Add(s.settings.Lookback) + 1}
 }
 
-// getWatchDeadline returns neighbor.watchDeadline for a link from a trace that opened at sourceStart. targetStart is
-// the start of the target's latest known window, or zero.
-func (l *linkWorker) getWatchDeadline(sourceStart, targetStart model.Time) model.Time {
-	deadline := sourceStart.Add(l.settings.Lookback)
-	if deadline < max(l.cursor, targetStart.Add(l.getWindowGap())) {
-		return 0
-	}
-	return deadline
+// getWatchedStarts returns the starts of the future windows that a link from a trace that opened at sourceStart would
+// mean. targetStart is the start of the target's latest known window, or zero. The result may be empty.
+func (l *linkWorker) getWatchedStarts(sourceStart, targetStart model.Time) model.TimeRange {
+	return model.TimeRange{From: max(l.cursor, targetStart.Add(l.getWindowGap())), To: l.getLinkedStarts(sourceStart).To}
 }
 
 // appendTargets appends the neighbors that a link to id gives a trace that opened at sourceStart. windows has those of
@@ -51,7 +47,7 @@ func (l *linkWorker) appendTargets(
 	if len(neighbors) == previousCount {
 		neighbors = append(neighbors, neighbor{window: window{id: id}})
 	}
-	neighbors[len(neighbors)-1].watchDeadline = l.getWatchDeadline(sourceStart, latestStart)
+	neighbors[len(neighbors)-1].watchedStarts = l.getWatchedStarts(sourceStart, latestStart)
 	return neighbors
 }
 

@@ -22,8 +22,8 @@ func (s *Service) getEdgeLimit() int { return min(s.getPlanLimit()/6, maxBatchLi
 // neighbor is the other end of a link. Its Window is nil if none has opened.
 type neighbor struct {
 	window
-	// watchDeadline, if not zero, is the latest start of a future window that the link would mean.
-	watchDeadline model.Time
+	// watchedStarts has the starts of the future windows that the link would mean.
+	watchedStarts model.TimeRange
 	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
 	isStored bool
 	// prepareEdges sets number, the window's in the plan's table, and markLeaves sets isLeaf.

@@ -91,16 +91,21 @@ func (a *addition) isContinuedBy(next *addition, number int) bool {
 		a.isBudgeted == next.isBudgeted && a.isGuaranteed == next.isGuaranteed && a.isLeaf == next.isLeaf
 }
 
-// planWatch makes the group of record take the windows of target that open until deadline, as links of queue.
+// planWatch makes the group of record take the windows of target that open in starts, as links of queue.
 func (t *traversal) planWatch(
-	record registry.RecordKey, queue registry.Queue, target model.TraceID, deadline model.Time,
+	record registry.RecordKey, queue registry.Queue, target model.TraceID, starts model.TimeRange,
 ) {
+	if starts.From >= starts.To {
+		return
+	}
 	p := &t.plan
-	watch := registry.Watch{Record: record, Target: target, Deadline: deadline, Queue: t.getStoredQueue(record, queue)}
+	watch := registry.Watch{
+		Record: record, Target: target, From: starts.From, Deadline: starts.To - 1, Queue: t.getStoredQueue(record, queue),
+	}
 	if count := len(p.Links.Watches); count > 0 {
 		if last := &p.Links.Watches[count-1]; last.Record == watch.Record && last.Target == watch.Target &&
 			last.Queue == watch.Queue {
-			last.Deadline = max(last.Deadline, watch.Deadline)
+			last.From, last.Deadline = min(last.From, watch.From), max(last.Deadline, watch.Deadline)
 			return
 		}
 	}

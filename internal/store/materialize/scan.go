@@ -123,7 +123,9 @@ func (s *linkScan) selectGrowingGroups(
 func (s *linkScan) matchWatches(ctx context.Context) error {
 	for next := []byte(nil); ; {
 		var watches []registry.Watch
-		err := s.shard.Read(func(snapshot *registry.Snapshot) { watches, next = snapshot.ListWatches(next, maxBatchLinks) })
+		err := s.shard.Read(func(snapshot *registry.Snapshot) {
+			watches, next = snapshot.ListWatches(next, s.starts.To, maxBatchLinks)
+		})
 		if err != nil {
 			return err
 		}

@@ -19,9 +19,11 @@ type LinkUpdate struct {
 	PackNumber      uint64           `cbor:",omitempty"`
 	Version3Growths []version3Growth `cbor:"Growths,omitempty"`
 	// Tasks are enqueued under new numbers.
-	Tasks       []Task            `cbor:",omitempty"`
-	Watches     []Watch           `cbor:",omitempty"`
-	Provisional ProvisionalUpdate `cbor:",omitempty"`
+	Tasks   []Task  `cbor:",omitempty"`
+	Watches Watches `cbor:"PackedWatches,omitzero"`
+	// Version5Watches is set by Writer.Commit. Its encoding has no Watch.From.
+	Version5Watches []Watch           `cbor:"Watches,omitempty"`
+	Provisional     ProvisionalUpdate `cbor:",omitempty"`
 	// Cursor raises ShardState.LinkCursor.
 	Cursor model.Time `cbor:",omitempty"`
 }
@@ -149,6 +151,7 @@ func (m *machine) applyLinks(version int, links *LinkUpdate, finished []TaskID, 
 		}
 	}
 	m.putWatches(links.Watches)
+	m.putWatches(links.Version5Watches)
 	m.applyProvisionalUpdate(links.Provisional)
 	if links.Cursor > m.State.LinkCursor {
 		m.deleteRows(watchTable, model.TimeRange{From: m.State.LinkCursor, To: links.Cursor})

@@ -145,6 +145,7 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 	body := &update{Time: w.shard.view.GetTime(), FinishedPacks: w.registered, Outcome: outcome}
 	if links := outcome.Links; links != nil {
 		links.PackNumber = w.traces.block.pack.number
+		w.selectWatchFormat(links)
 	}
 	if len(w.records) > 0 {
 		if err := w.shard.Read(func(snapshot *Snapshot) { w.addRecords(snapshot, body) }); err != nil {
