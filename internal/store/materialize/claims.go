@@ -86,8 +86,8 @@ func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, 
 	if queue == registry.LargeClaims {
 		return snapshot.ListTasks(queue, limit, 1)
 	}
-	if head := snapshot.State.QueueHeads[queue]; queue == registry.IncompleteClaims && head < limit {
-		// checkExternalParents for one bucket decides whether a flow is new in the next.
+	if head := snapshot.State.QueueHeads[queue]; head < limit {
+		// checkExternalParents for one bucket decides whether a flow is new in the next. See also getAnchorLimit.
 		limit = min(limit, w.settings.GetBucket(head).To)
 	}
 	tasks, end := snapshot.ListTasks(queue, limit, maxBacklogBatchClaims), model.Time(0)

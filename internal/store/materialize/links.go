@@ -126,7 +126,7 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 		maxAnchor = getLowestLinkAnchor(&snapshot.State)
 		provisionalBuckets = snapshot.ListProvisionalBuckets()
 		takeTasks := func(queue registry.Queue) bool {
-			for _, task := range snapshot.ListTasks(queue, l.cursor, remaining) {
+			for _, task := range snapshot.ListTasks(queue, l.getAnchorLimit(queue, &snapshot.State), remaining) {
 				tasks, remaining = append(tasks, task), remaining-len(task.Members)
 			}
 			return remaining > 0
@@ -141,6 +141,15 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	}
 	replaceVersion5Actions(tasks)
 	return newTraversal(l, maxAnchor, provisionalBuckets).runTasks(ctx, tasks, isFrontier)
+}
+
+// getAnchorLimit returns the anchor before which a traversal takes the tasks of queue. It activates the representatives
+// of one bucket only, so that no bucket of a backlog waits for the groups of a later one.
+func (l *linkWorker) getAnchorLimit(queue registry.Queue, state *registry.ShardState) model.Time {
+	if !queue.HasRepresentatives() {
+		return l.cursor
+	}
+	return min(l.cursor, l.settings.GetBucket(min(state.QueueHeads[queue], l.cursor)).To)
 }
 
 // getLowestLinkAnchor returns the lowest anchor of the shard's link tasks, including those of postponed members.
