@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"fmt"
 	"net/url"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 )
 
 func TestFinalChangesOfFormatVersion3StayEqualWhenAFlowRecurs(t *testing.T) {
@@ -22,7 +20,7 @@ func TestFinalChangesOfFormatVersion3StayEqualWhenAFlowRecurs(t *testing.T) {
 	bucket := u.WaitUntilSealed(sendOrphan(u.Cluster, 2, "flow", ptrace.SpanKindServer))
 	u.migrateCluster()
 	u.WaitUntilSealed(time.Now())
-	readChanges := func() (changes *api.Changes) {
+	readChanges := func(bucket api.Bucket) (changes *api.Changes) {
 		harness.WaitUntil(t, func(ctx context.Context) (err error) {
 			changes, err = u.Nodes[0].Client.GetChanges(ctx,
 				url.Values{"from": {api.FormatTime(bucket.Start)}, "to": {api.FormatTime(bucket.End)}})
@@ -31,11 +29,8 @@ func TestFinalChangesOfFormatVersion3StayEqualWhenAFlowRecurs(t *testing.T) {
 		require.True(t, changes.IsFinal)
 		return changes
 	}
-	before := readChanges()
-	u.WaitUntilSealed(sendOrphan(u.Cluster, 3, "flow", ptrace.SpanKindServer))
-	var failure error
-	if after := readChanges(); after.NewCount != before.NewCount {
-		failure = fmt.Errorf("new_count has changed from %d to %d", before.NewCount, after.NewCount)
-	}
-	knownissues.ExpectFailure(t, failure)
+	before := readChanges(bucket)
+	recurrence := u.WaitUntilSealed(sendOrphan(u.Cluster, 3, "flow", ptrace.SpanKindServer))
+	require.Equal(t, before, readChanges(bucket))
+	require.Equal(t, 1, readChanges(recurrence).NewCount)
 }

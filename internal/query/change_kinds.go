@@ -71,6 +71,10 @@ func (c *changeClassifier) addFlows(ctx context.Context, flows []registry.Flow) 
 		}
 	}
 	flows = slices.DeleteFunc(flows, func(flow registry.Flow) bool { return !flow.IsAnnounced })
+	flows, err := c.separateEarlyFragments(ctx, flows)
+	if err != nil {
+		return err
+	}
 	hasUnmarked, err := c.findUnmarked(ctx, flows, model.TimeRange{To: c.baseline.To})
 	if err != nil {
 		return err

@@ -94,7 +94,7 @@ func (s *Shard) findContainers(ctx context.Context, query containerQuery) (conta
 		var containers []subset.Container
 		err = s.Read(func(snapshot *Snapshot) {
 			snapshot.setCaller(ctx)
-			containers, page.Next = snapshot.readContainers(query.From, s.getExactFrom())
+			containers, page.Next = snapshot.readContainers(query.From, s.view.GetState())
 		})
 		shapes = subset.Index{}.AddContainers(containers, 0, index.gate.YieldToRequests)
 	}

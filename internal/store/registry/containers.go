@@ -3,6 +3,7 @@ package registry
 import (
 	"slices"
 
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/shape"
 	"flowdedup/internal/store/subset"
@@ -45,13 +46,13 @@ func appendContainer(
 }
 
 // readContainers returns the containers of a page of the flows from the key from on, and page.Next. No candidate opens
-// before the bucket at exactFrom, so only the later flows need the header of their first record.
-func (s *Snapshot) readContainers(from key, exactFrom model.Time) (containers []subset.Container, next []byte) {
+// before the bucket of state.Cursor, so only the later flows need the header of their first record.
+func (s *Snapshot) readContainers(from key, state *metadata.State) (containers []subset.Container, next []byte) {
 	var keys []RecordKey
 	var lifetimes []model.TimeRange
 	var shapes shape.Decoder
 	var flow Flow
-	exactFrom = max(exactFrom, s.State.ExpiredBefore)
+	exactFrom := max(state.Settings.GetBucket(state.Cursor).From, s.State.ExpiredBefore)
 	rows := scan{Lower: from, Upper: newKey(flowTable).getEnd(), PageSize: containerPageSize}
 	next = readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (_ struct{}, size int) {
 		s.recordError(flow.readEntry(value.data))
@@ -63,10 +64,10 @@ func (s *Snapshot) readContainers(from key, exactFrom model.Time) (containers []
 		} else if flow.Shape != nil {
 			decoded, err := shapes.Decode(flow.Shape)
 			s.recordError(err)
-			if err == nil {
+			if err == nil && !mayLackLabels(decoded, flow.FirstSeen, state) {
 				containers = appendContainer(containers, record.Fingerprint, lifetime, decoded)
+				return struct{}{}, idSize
 			}
-			return struct{}{}, idSize
 		}
 		keys, lifetimes = append(keys, record), append(lifetimes, lifetime)
 		return struct{}{}, idSize
@@ -77,6 +78,7 @@ func (s *Snapshot) readContainers(from key, exactFrom model.Time) (containers []
 		if lifetimes[index].From >= exactFrom {
 			lifetimes[index].From = headers[index].Representative.Start
 		}
+		flow = s.completeShape(headers[index], flow, state)
 		containers = appendContainer(containers, keys[index].Fingerprint, lifetimes[index], flow)
 		return true
 	})

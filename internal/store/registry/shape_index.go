@@ -90,11 +90,6 @@ func (s *Shard) RunShapeIndex(ctx context.Context, getBudget func() int, gate *p
 	return err
 }
 
-// getExactFrom returns a bucket before which no shard has a pending record.
-func (s *Shard) getExactFrom() model.Time {
-	return s.machine.settings.GetBucket(s.view.GetState().Cursor).From
-}
-
 // loadShapes fills up to three quarters of the budget, so that further shapes do not cause another load at once.
 func (x *indexer) loadShapes(ctx context.Context) error {
 	err := x.shard.Read(func(snapshot *Snapshot) {
@@ -104,7 +99,7 @@ func (x *indexer) loadShapes(ctx context.Context) error {
 		var containers []subset.Container
 		err = x.shard.Read(func(snapshot *Snapshot) {
 			snapshot.reader.SetContext(ctx)
-			containers, x.uncovered = snapshot.readContainers(x.uncovered, x.shard.getExactFrom())
+			containers, x.uncovered = snapshot.readContainers(x.uncovered, x.shard.view.GetState())
 		})
 		x.addContainers(containers)
 	}

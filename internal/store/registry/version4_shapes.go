@@ -1,0 +1,45 @@
+package registry
+
+import (
+	"slices"
+
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+)
+
+// A shape from before format version 5 does not name the services that its truncation omits, and lacks an ignored leaf
+// even if that shares its span ID. The subset rule needs both, so such a shape is built again from its representative
+// whenever it becomes a container. That ends when the flow recurs or expires.
+
+// mayLackLabels reports whether stored, the shape of a trace that opened at start, needs completeShape.
+func mayLackLabels(stored *shape.Shape, start model.Time, state *metadata.State) bool {
+	if start >= state.Version5From {
+		return false
+	}
+	isIgnored := func(rule model.NameRule) bool { return rule.IsIgnored }
+	return stored.IsTruncated() ||
+		stored.IgnoredCount > 0 && slices.ContainsFunc(state.Identity.GetRules(start).NameRules, isIgnored)
+}
+
+// completeShape returns the shape of header's representative as this build encodes it. That is stored for nearly all.
+func (s *Snapshot) completeShape(header *Header, stored *shape.Shape, state *metadata.State) *shape.Shape {
+	if !mayLackLabels(stored, header.Representative.Start, state) {
+		return stored
+	}
+	trace := otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		data := make([]byte, min(header.location.size-offset, maxInlineTraceSize))
+		s.readData([]Location{header.location}, offset, [][]byte{data})
+		return data, header.location.size, s.err
+	}}
+	var builder shape.Builder
+	rules := state.Identity.GetRules(header.Representative.Start)
+	s.recordError(trace.VisitParts(maxInlineTraceSize, func(part []byte) error { return builder.AddSpans(part, rules) }))
+	rebuilt, err := new(shape.Decoder).Decode(builder.Encode(stored.SpanCount, 0))
+	if s.recordError(err); s.err != nil {
+		return stored
+	}
+	rebuilt.DurationThreshold = stored.DurationThreshold
+	return rebuilt
+}
