@@ -13,17 +13,12 @@ import (
 
 // A process reads its clock at least once in each clockPollInterval. A longer gap between two readings is a pause of
 // the process or a jump of its clocks, and only other members can tell which. Cluster time cannot decrease, so it omits
-// the gap until they have answered. A pause may have made clients drop spans, although it was too short to mark the
-// node down.
+// the gap until they have answered. A pause of downTimeout is a failure, even if no leader has marked the node down.
 
 const (
 	clockPollInterval = 100 * time.Millisecond
 	// minClockGap is the least time between two readings that counts as a gap.
 	minClockGap = 250 * time.Millisecond
-	// A pause of minMarkedPause counts as a refusal. A shorter one can be a scheduling delay, and counts only if the
-	// node finds an abandoned request within abandonedRequestDelay of its confirmation.
-	minMarkedPause        = downTimeout
-	abandonedRequestDelay = time.Second
 )
 
 // clockGap sums the gaps that are not confirmed yet. It is zero if there is none.
@@ -165,36 +160,9 @@ func (s *Service) checkGap() (any, error) {
 func (s *Service) confirmGap(checkedAt time.Duration) {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
-	if start, pauseLength := s.clock.takeGap(checkedAt); pauseLength >= minMarkedPause {
-		s.addPauseLocked(start)
-	} else if start != 0 {
-		s.refusals.pauseStart, s.refusals.pauseExpiresAt = start, s.getMonotonicTime()+abandonedRequestDelay
-	}
-}
-
-// getRecentPauseStartLocked returns the start of a gap that may still count as a refusal, or zero. The caller must hold
-// s.refusals.mutex.
-func (s *Service) getRecentPauseStartLocked() model.Time {
-	if s.getMonotonicTime() < s.refusals.pauseExpiresAt {
-		return s.refusals.pauseStart
-	}
-	return s.clock.getGap().start
-}
-
-// addPauseLocked records a refusal from start until a client's retry. assumeRefusals has covered the earlier part of a
-// pause that exceeds a lease. The caller must hold s.refusals.mutex.
-func (s *Service) addPauseLocked(start model.Time) {
-	state, now := s.GetState(), s.GetTime()
-	period := model.TimeRange{From: max(start, now.Add(-state.getLeaseDuration())), To: now.Add(FirstRetryBackoff)}
-	s.refusals.pending = s.refusals.pending.addRange(period, state.Settings.Window)
-}
-
-// RecordAbandonedRequest counts a pause that has just ended as a refusal. Without one it records nothing, so that a
-// client with a short timeout cannot keep all flows from being announced.
-func (s *Service) RecordAbandonedRequest() {
-	s.refusals.mutex.Lock()
-	defer s.refusals.mutex.Unlock()
-	if start := s.getRecentPauseStartLocked(); start != 0 {
-		s.addPauseLocked(start)
+	start, pauseLength := s.clock.takeGap(checkedAt)
+	if pauseLength >= downTimeout {
+		// assumeRefusals has covered the earlier part of a pause that exceeds a lease.
+		s.addRefusalLocked(max(start, s.GetTime().Add(-s.GetState().getLeaseDuration())))
 	}
 }

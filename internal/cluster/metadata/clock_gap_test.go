@@ -105,7 +105,7 @@ func TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime(t *testing.T)
 		c.world.Isolate(faulty.server)
 		faulty.advanceClocks(55 * time.Second)
 		require.ErrorIs(c, faulty.CorrectSuspension(), errTimeUnconfirmed)
-		faulty.RecordRefusedRequest()
+		faulty.RecordRefusal()
 		// The clocks of two nodes can differ by a few milliseconds, and the period starts at the refusing node's time.
 		refusedAt := max(faulty.GetTime(), others[0].GetTime())
 		require.LessOrEqual(c, refusedAt.Sub(others[0].GetTime()), 10*time.Millisecond)
@@ -137,31 +137,18 @@ func TestPauseThatMarksNoMemberDownCountsAsRefusal(t *testing.T) {
 			time.Sleep(time.Minute)
 			state := others[0].GetState()
 			require.True(c, state.Refusals.coversRange(pause), state.Refusals)
-			require.False(c, state.MayBePartial(pause.To.Add(20*time.Second)))
+			c.requireMarksEnd(state, pause.To)
 		})
 	}
 }
 
-func TestShortPauseCountsAsRefusalOnlyWithAnAbandonedRequest(t *testing.T) {
+func TestShortPauseMarksNothing(t *testing.T) {
 	t.Parallel()
-	for _, hasAbandonedRequest := range []bool{false, true} {
-		runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
-			pause := model.TimeRange{From: faulty.GetTime().Add(2 * clockPollInterval)}
-			pauseNodes(1500*time.Millisecond, faulty)
-			pause.To = others[0].GetTime()
-			time.Sleep(abandonedRequestDelay * 3 / 4)
-			if !hasAbandonedRequest {
-				time.Sleep(5 * time.Second) // The pause does not explain this request.
-			}
-			faulty.RecordAbandonedRequest()
-			time.Sleep(time.Minute)
-			if refusals := others[0].GetState().Refusals; hasAbandonedRequest {
-				require.True(c, refusals.coversRange(pause), refusals)
-			} else {
-				require.Empty(c, refusals)
-			}
-		})
-	}
+	runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+		pauseNodes(1500*time.Millisecond, faulty)
+		time.Sleep(time.Minute)
+		require.Empty(c, others[0].GetState().Refusals)
+	})
 }
 
 // requireTimeAfterUncheckedJump checks the limit beyond one failure: nodes agree on a time that is at most jump ahead.

@@ -103,7 +103,6 @@ type observedNode struct {
 	status           NodeStatus
 	detours          []string
 	unreachablePeers []model.NodeID
-	pausedAddresses  []string
 	reachability     reachabilityObserver
 	share            workShare
 	suspectDisk      stallDetector
@@ -192,7 +191,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.clockSkew, node.uncorrectedSkew = request.ClockSkew, request.ClockSkew
 	node.isStopped = node.isStopped || request.IsStopping
 	node.status, node.detours, node.unreachablePeers = request.Status, request.Detours, request.UnreachablePeers
-	node.latestFormat, node.pausedAddresses = request.LatestFormat, request.PausedAddresses
+	node.latestFormat = request.LatestFormat
 	node.addRefusals(request)
 	c.addDeliveries(node, request.Status.Usage)
 	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {

@@ -3,7 +3,6 @@ package metadata
 import (
 	"cmp"
 	"reflect"
-	"slices"
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
@@ -38,7 +37,6 @@ type delta struct {
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
 	Rejections     *Rejections                `cbor:",omitempty"`
-	Silences       *silenceList               `cbor:",omitempty"`
 	Expiry         *Expiry                    `cbor:",omitempty"`
 	Commands       map[uint64]*CommandResult  `cbor:",omitempty"`
 	Evictions      map[model.NodeID]*Eviction `cbor:",omitempty"`
@@ -114,9 +112,6 @@ func newDelta(base, next *State) *delta {
 		Commands:       diffMaps(base.Commands, next.Commands),
 		Evictions:      diffMaps(base.Evictions, next.Evictions),
 	}
-	if !slices.Equal(base.Silences, next.Silences) {
-		change.Silences = &silenceList{next.Silences}
-	}
 	change.omitKnownExtents(base)
 	return change
 }
@@ -188,9 +183,6 @@ func (d *delta) applyTo(state *State) {
 	patchMap(state.ServiceLimits, d.ServiceLimits)
 	patchMap(state.Commands, d.Commands)
 	patchMap(state.Evictions, d.Evictions)
-	if d.Silences != nil {
-		state.Silences = d.Silences.Items
-	}
 	if d.Expiry != nil {
 		state.Expiry = *d.Expiry
 	}

@@ -192,7 +192,7 @@ func TestInvalidCertificateOfALiveMemberCountsAsARefusal(t *testing.T) {
 		loop := startControlLoop(t, newTestState(t, 3))
 		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, expired...)
 		loop.runSteps(100)
-		for _, moment := range []model.Time{loop.state.Time, loop.state.Time.Add(MaxRetryBackoff)} {
+		for _, moment := range []model.Time{loop.state.Time, loop.state.Time.Add(refusalMargin - time.Millisecond)} {
 			require.Equal(t, loop.state.IsLive("node1"), loop.state.Refusals.containsTime(moment), "%v", expired)
 		}
 		require.Equal(t, len(expired) > 1, loop.state.IsLive("node1"))

@@ -46,7 +46,6 @@ func (s *Service) followLeader(ctx context.Context) error {
 		case state.IsRegistered(s.config.Self.Process):
 			isRegistered = true
 			s.renewLease(state)
-			s.updateKernelConnections(ctx, state)
 		case slices.Contains(state.Removed, s.config.Self.getReplica()):
 			return ErrRemoved
 		case isRegistered:
@@ -117,7 +116,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 	request := &heartbeatRequest{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
-		UnreachablePeers: s.listUnreachablePeers(), PausedAddresses: s.kernels.listPausedAddresses(),
+		UnreachablePeers: s.listUnreachablePeers(),
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {

@@ -57,8 +57,6 @@ type leader struct {
 	changedCounters counterTable
 	// reportedEnds holds the ends from heartbeats that are not yet proposed.
 	reportedEnds streamEnds
-	// silenceProbes is indexed by Silence.Address.
-	silenceProbes map[string]*silenceProbe
 	// published is notified when publishedVersion increases.
 	published        notify.Broadcast
 	publishedVersion uint64
@@ -222,7 +220,6 @@ func (l *leader) runControlStep(ctx context.Context, next *State) {
 	l.steppedAt = now
 	l.controller.updateState(next, now)
 	l.pingOverdueMembers(ctx, next, now)
-	l.updateSilences(ctx, next)
 	l.confirmedTime.Add(l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength).Milliseconds())
 }
 

@@ -91,6 +91,10 @@ func (s *Service) WaitForLeaseEnd(ctx context.Context) error {
 // assumeRefusals adds to next the times for which no heartbeat will tell whether spans were refused. It must see every
 // version before it is committed.
 func (c *controller) assumeRefusals(base, next *State) {
+	// A failed member can refuse spans until it returns or its lease ends, which is at KnownFrom.
+	if failureEnd := min(next.Time, base.Rejections.KnownFrom); base.Time < failureEnd && base.HasDownMember() {
+		next.addRefusal(base, newRefusalPeriod(base.Time, failureEnd))
+	}
 	// No member renews its lease from next, or from a later version, before it is live again.
 	leaseEnd := next.Time.Add(base.getLeaseDuration())
 	for id, member := range base.Members {
@@ -98,7 +102,7 @@ func (c *controller) assumeRefusals(base, next *State) {
 		// A member that cannot be evicted keeps its ports open, but every new connection fails.
 		if successor.isLive() && next.Evictions[id] == nil && node != nil && node.status.HasInvalidCertificate &&
 			node.faults.last == FaultInvalidCertificate {
-			next.addRefusal(base, model.TimeRange{From: next.Time, To: leaseEnd.Add(maxReconnectDelay)})
+			next.addRefusal(base, newRefusalPeriod(next.Time, next.Time))
 		}
 		if member.IsDown || successor.isLive() && successor.Process == member.Process {
 			continue
@@ -113,24 +117,16 @@ func (c *controller) assumeRefusals(base, next *State) {
 		isOrderly := node != nil && (node.isStopped || member.IsLeaving && node.status.HasClosedPorts)
 		if !isOrderly || !slices.ContainsFunc(next.listMembers(), (*Member).isLive) {
 			end = leaseEnd
-			next.addRefusal(base, model.TimeRange{From: c.getAccountedEnd(base, member), To: end})
-		}
-		if !isOrderly {
-			next.addSilence(member)
+			next.addRefusal(base, newRefusalPeriod(c.getAccountedEnd(base, member), next.Time))
 		}
 		next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
-		next.extendRejections(base)
 	}
 }
 
-// assumeOutage counts a long time without commits as a refusal, because all leases may have ended in it. Exporters drop
-// spans then, and until they have found the ports open again.
+// assumeOutage counts a long time without commits as a refusal, because all leases may have ended in it.
 func assumeOutage(base, next *State) {
-	// A gRPC client's delay between connection attempts grows by a factor of 1.6, with 20% of jitter. It is
-	// therefore up to three quarters of the time for which they have failed.
-	if duration, gap := base.getLeaseDuration(), next.Time.Sub(base.Time); len(base.Members) > 0 && gap > duration/2 {
-		end := next.Time.Add(duration + min(gap*3/4, maxReconnectDelay))
-		next.addRefusal(base, model.TimeRange{From: base.GetFinalRefusalsEnd(), To: end})
+	if len(base.Members) > 0 && next.Time.Sub(base.Time) > base.getLeaseDuration()/2 {
+		next.addRefusal(base, newRefusalPeriod(base.GetFinalRefusalsEnd(), next.Time))
 	}
 }
 

@@ -29,10 +29,9 @@ type operation struct {
 	ChangeIdentity *IdentityChange `cbor:",omitempty"`
 
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
-	AddRefusal      *model.TimeRange    `cbor:",omitempty"`
-	AddLoss         *model.TimeRange    `cbor:",omitempty"`
-
-	RecordAddresses []*resolvedAddress `cbor:",omitempty"`
+	// AddRefusal is sent only by a build of format version 5.
+	AddRefusal *model.TimeRange `cbor:",omitempty"`
+	AddLoss    *model.TimeRange `cbor:",omitempty"`
 
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
@@ -72,9 +71,6 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 		return err
 	case !state.IsRegistered(o.Caller):
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
-	case o.RecordAddresses != nil:
-		state.setResolvedAddresses(o.RecordAddresses)
-		return nil
 	case o.AddLoss != nil:
 		state.addLossRange(*o.AddLoss)
 		return nil

@@ -115,8 +115,6 @@ type heartbeatRequest struct {
 	Round uint64 `cbor:",omitempty"`
 	// UnreachablePeers lists the members that failed the node's last round of probes, if another passed it.
 	UnreachablePeers []model.NodeID `cbor:",omitempty"`
-	// PausedAddresses lists the addresses of silences at which the node is connected to a paused process.
-	PausedAddresses []string `cbor:",omitempty"`
 	// IsClockDisputed asks the leader to compare its clock with the members', and to respond at once.
 	IsClockDisputed bool `cbor:",omitempty"`
 	// IsStopping is true in the last heartbeat of a process.

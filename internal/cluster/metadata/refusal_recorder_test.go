@@ -25,20 +25,6 @@ func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
 	})
 }
 
-func TestRefusedConnectionMarksTheLongestBackoff(t *testing.T) {
-	t.Parallel()
-	runClusterTest(t, 3, func(c *testCluster) {
-		c.startNodes(c.nodes...)
-		time.Sleep(time.Minute)
-		refusedAt := c.nodes[0].GetTime()
-		c.nodes[0].RecordRefusedConnection()
-		time.Sleep(4 * time.Minute)
-		state := c.nodes[1].GetState()
-		require.True(t, state.Refusals.coversRange(model.TimeRange{From: refusedAt, To: refusedAt.Add(144 * time.Second)}))
-		require.False(t, state.MayBePartial(refusedAt.Add(200*time.Second)))
-	})
-}
-
 func TestOutageOfAllNodesCountsAsRefusal(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
@@ -53,9 +39,7 @@ func TestOutageOfAllNodesCountsAsRefusal(t *testing.T) {
 		state := c.nodes[0].GetState()
 		require.True(t, state.Refusals.coversRange(outage), state.Refusals)
 		require.False(t, state.MayBePartial(outage.From.Add(-5*time.Second)))
-		const maxGRPCBackoff = 144 * time.Second
-		require.True(t, state.MayBePartial(outage.To.Add(maxGRPCBackoff)))
-		require.False(t, state.MayBePartial(outage.To.Add(maxGRPCBackoff+minLeaseDuration+10*time.Second)))
+		c.requireMarksEnd(state, outage.To)
 	})
 }
 
@@ -77,7 +61,7 @@ func TestSilenceCountsAsRefusalUntilTheLeaseEnds(t *testing.T) {
 			time.Sleep(time.Minute)
 			refusals := others[0].GetState().Refusals
 			require.True(t, refusals.coversRange(silence), refusals)
-			require.False(t, refusals.containsTime(silence.To.Add(10*time.Second)), refusals)
+			c.requireMarksEnd(others[0].GetState(), silence.To)
 			require.True(t, others[0].HasLease())
 
 			victim.RecordRefusal()
@@ -103,6 +87,9 @@ func TestQuickRestartAfterACrashCountsAsRefusal(t *testing.T) {
 		others[0].wipeDisk()
 		c.startNodes(others[0])
 		require.True(t, leader.GetState().Refusals.containsTime(refusedAt))
+		restartedAt := leader.GetTime()
+		time.Sleep(time.Minute)
+		c.requireMarksEnd(leader.GetState(), restartedAt)
 	})
 }
 
@@ -187,44 +174,44 @@ func TestOutageAtFormatVersion3MarksTheUndecidedTraces(t *testing.T) {
 		time.Sleep(time.Minute)
 		state := c.nodes[0].GetState()
 		require.Equal(t, model.LatestFormatVersion, state.FormatVersion)
-		require.True(t, state.MayAllBePartial(model.TimeRange{From: restartedAt, To: restartedAt.Add(maxReconnectDelay)}))
-		require.False(t, state.MayBePartial(restartedAt.Add(2*maxReconnectDelay)))
+		c.requireMarksEnd(state, restartedAt)
 	})
 }
 
-func TestRefusedConnectionJustBeforeACrashMarksTheLongestBackoff(t *testing.T) {
+// requireMarksEnd requires that the marks last until one window and 45 s after faultEnd. The leader learns of that end
+// within two heartbeats and the delay of its failure detection.
+func (c *testCluster) requireMarksEnd(state *State, faultEnd model.Time) {
+	c.Helper()
+	end := faultEnd.Add(state.Settings.Window + 45*time.Second)
+	require.True(c, state.MayAllBePartial(model.TimeRange{From: faultEnd, To: end.Add(-2 * time.Second)}), state.Refusals)
+	require.False(c, state.MayBePartial(end.Add(2*downTimeout+reconnectAllowance)), state.Refusals)
+}
+
+func TestRefusalAndRejectionMarkFromAWindowBeforeUntilAWindowAnd45SecondsAfter(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		time.Sleep(time.Minute)
-		leader, others := c.findLeader()
-		refusedAt := others[0].GetTime()
-		others[0].RecordRefusedConnection()
-		c.crashNodes(others[0])
-		time.Sleep(time.Minute)
-		require.True(t, leader.GetState().MayBePartial(refusedAt.Add(144*time.Second)))
-	})
-}
-
-func TestRefusalsAreMarkedForTheBackoffThatTheyCanHaveCaused(t *testing.T) {
-	t.Parallel()
-	runClusterTest(t, 3, func(c *testCluster) {
-		c.startNodes(c.nodes...)
-		for _, refusals := range []struct {
-			count   int
-			backoff time.Duration
-		}{{1, 7500 * time.Millisecond}, {20, 45 * time.Second}, {2, 11250 * time.Millisecond}} {
-			time.Sleep(time.Minute)
-			for range refusals.count {
-				time.Sleep(2500 * time.Millisecond)
-				c.nodes[0].RecordRefusedRequest()
-			}
-			refusedAt := c.nodes[0].GetTime()
-			backoff := model.TimeRange{From: refusedAt, To: refusedAt.Add(refusals.backoff)}
-			time.Sleep(time.Minute)
-			state := c.nodes[1].GetState()
-			require.True(t, state.Refusals.coversRange(model.TimeRange{From: refusedAt, To: backoff.To.Add(-time.Second / 10)}))
-			require.False(t, state.Refusals.containsTime(backoff.To.Add(time.Second)))
+		refusedAt := c.nodes[0].GetTime()
+		c.nodes[0].RecordRefusal()
+		c.nodes[0].RecordRejection([]string{"batch"})
+		time.Sleep(3 * time.Second)
+		state := c.nodes[1].GetState()
+		first, end := refusedAt.Add(-state.Settings.Window), refusedAt.Add(state.Settings.Window+45*time.Second)
+		for start, isMarked := range map[model.Time]bool{first - 1: false, first: true, end - 1: true, end: false} {
+			require.Equal(t, isMarked, state.MayBePartial(start), start.Sub(refusedAt))
+			require.Equal(t, isMarked, len(state.ListRejectedServices(start)) == 1, start.Sub(refusedAt))
 		}
+	})
+}
+
+func TestRefusalJustBeforeACrashHasItsWholeMargin(t *testing.T) {
+	t.Parallel()
+	runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
+		refusedAt := faulty.GetTime()
+		faulty.RecordRefusal()
+		c.crashNodes(faulty)
+		time.Sleep(time.Minute)
+		require.True(c, others[0].GetState().Refusals.coversRange(newRefusalPeriod(refusedAt, refusedAt)))
 	})
 }

@@ -3,7 +3,6 @@ package metadata
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"flowdedup/internal/platform/model"
 )
@@ -12,18 +11,15 @@ import (
 // A rejection marks only the traces that it may have cut, which a materializer finds out.
 type Rejections struct {
 	Periods RejectionPeriods `cbor:",omitempty"`
-	// Queued has only keys of Periods.
-	Queued QueuedServices `cbor:",omitempty"`
 	// KnownFrom is the time from which only the processes of the live members have rejected spans.
 	KnownFrom model.Time `cbor:",omitempty"`
 }
 
-// RejectionPeriods is indexed by the keys of State.ServiceLimits, the names in Rejections.Queued, the results of
-// getDelayKey and unknownServicesKey. It is immutable, and nil if it is empty.
+// RejectionPeriods is indexed by the keys of State.ServiceLimits. It is immutable, and nil if it is empty.
 type RejectionPeriods map[string]RefusalHistory
 
 func (p RejectionPeriods) addRange(service string, times model.TimeRange, state *State) RejectionPeriods {
-	if service = p.limitDelayKeys(service); p[service].coversRange(times) {
+	if p[service].coversRange(times) {
 		return p
 	}
 	p = cloneMap(p)
@@ -59,18 +55,15 @@ func (s *State) GetStoredMarksStart() model.Time {
 // result is final once the frontier has passed that window, and until Cursor passes start.
 func (s *State) ListRejectedServices(start model.Time) []string {
 	near := s.GetNearRange(model.TimeRange{From: start, To: start + 1})
-	return slices.DeleteFunc(s.Rejections.Periods.ListServices(), func(service string) bool {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Rejections.Periods)), func(service string) bool {
 		return !s.Rejections.Periods[service].findRange(near.From).Overlaps(near)
 	})
 }
 
 // RecordRejection is RecordRefusal for spans that the limits of services have rejected.
 func (s *Service) RecordRejection(services []string) {
-	s.recordRejectionPeriod(services, s.GetState().getRefusalPeriod(s.GetTime()))
-}
-
-func (s *Service) recordRejectionPeriod(services []string, period model.TimeRange) {
-	state := s.GetState()
+	state, now := s.GetState(), s.GetTime()
+	period := newRefusalPeriod(now, now)
 	if period.From.Add(-state.Settings.Window) < state.GetStoredMarksStart() {
 		s.RecordRefusal()
 		return
@@ -88,8 +81,7 @@ func (s *Service) listPendingRejections() RejectionPeriods {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	isReported := func(service string, times model.TimeRange) bool {
-		periods := state.Rejections.Periods
-		return periods[periods.limitDelayKeys(service)].coversRange(times) || state.isRejectionObsolete(times)
+		return state.Rejections.Periods[service].coversRange(times) || state.isRejectionObsolete(times)
 	}
 	s.refusals.pendingRejections = s.refusals.pendingRejections.deleteRanges(isReported)
 	return s.refusals.pendingRejections
@@ -100,9 +92,6 @@ func (s *State) isRejectionObsolete(times model.TimeRange) bool {
 }
 
 func (s *State) addReportedRejections(node *observedNode) {
-	for name, services := range node.status.QueuedServices {
-		s.Rejections.Queued = s.Rejections.Queued.addServices(name, services)
-	}
 	for _, service := range slices.Sorted(maps.Keys(node.rejections)) {
 		for _, times := range node.rejections[service] {
 			s.Rejections.Periods = s.Rejections.Periods.addRange(service, times, s)
@@ -115,11 +104,7 @@ func (c *controller) updateRejections(state *State) {
 	for _, member := range state.listMembers() {
 		state.addReportedRejections(c.nodes[member.Process.Node])
 	}
-	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(name string, times model.TimeRange) bool {
-		return state.isRejectionObsolete(times) &&
-			(!strings.HasPrefix(name, unknownServicesKey) || state.isSilenceObsolete(times))
-	})
-	state.Rejections.Queued = state.Rejections.Queued.deleteLists(func(name string, _ []string) bool {
-		return state.Rejections.Periods[name] == nil
+	state.Rejections.Periods = state.Rejections.Periods.deleteRanges(func(_ string, times model.TimeRange) bool {
+		return state.isRejectionObsolete(times)
 	})
 }

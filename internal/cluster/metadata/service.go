@@ -98,7 +98,6 @@ type Service struct {
 	receivedRound atomic.Uint64
 	refusals      refusalRecorder
 	lease         lease
-	kernels       kernelConnections
 }
 
 type stateView struct {
@@ -175,14 +174,12 @@ func (s *Service) runMembership(ctx context.Context) error {
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
 	tasks.Go(func() error { return s.maintainStateCopy(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
-	for _, runTask := range []func(context.Context){s.probePeers, s.recordResolvedAddresses, s.watchIsolation} {
-		tasks.Go(func() error {
-			if s.WaitUntilJoined(ctx) == nil {
-				runTask(ctx)
-			}
-			return nil
-		})
-	}
+	tasks.Go(func() error {
+		if s.WaitUntilJoined(ctx) == nil {
+			s.probePeers(ctx)
+		}
+		return nil
+	})
 	tasks.Go(func() error {
 		defer stopLeading()
 		defer s.sendLastHeartbeat(leaderContext)
@@ -208,7 +205,6 @@ func (s *Service) getNodeStatus() (status NodeStatus) {
 	status.SchedulingDelay = time.Duration(s.schedulingDelay.Load())
 	status.OldestCommitWait = s.getOldestCommitWait()
 	status.Refusals, status.Rejections = s.listPendingRefusals(), s.listPendingRejections()
-	status.QueuedServices = s.listPendingQueuedServices()
 	return status
 }
 

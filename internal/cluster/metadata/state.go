@@ -78,7 +78,6 @@ type State struct {
 	// Refusals lists when any node may have refused spans, except by a service's limit.
 	Refusals   RefusalHistory
 	Rejections Rejections
-	Silences   []Silence
 	// ServiceLimits is indexed by quota.NormalizeName.
 	ServiceLimits map[string]*quota.Limit
 	// ServiceHistory is nil until a leader has measured the services.
@@ -101,9 +100,6 @@ type Member struct {
 	Process model.Process
 	// Address is the node's peer address.
 	Address string
-	// ResolvedAddress is Address with the IP address at which Process has answered. It is empty until then, and if Address
-	// has no host name.
-	ResolvedAddress string `cbor:",omitempty"`
 	// APIAddress is the address of the node's HTTP API, for display.
 	APIAddress string
 	Machine    string

@@ -61,8 +61,6 @@ type NodeStatus struct {
 	OldestCommitWait model.Time `cbor:",omitempty"`
 	// Rejections lists the node's rejections that State.Rejections lacks.
 	Rejections RejectionPeriods `cbor:",omitempty"`
-	// QueuedServices has the lists with names that State.Rejections lacks.
-	QueuedServices QueuedServices `cbor:",omitempty"`
 	// Usage is nil while the node starts.
 	Usage *quota.Report `cbor:",omitempty"`
 	// Counters counts from the start of this process.
