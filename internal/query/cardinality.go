@@ -51,28 +51,34 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 			FlowCount: setup.FlowCount, Names: setup.Names, SuggestedRule: setup.GetRule(),
 		}
 	}
-	report.SuggestedTagKeys = suggestTagKeys(report, r.state.Identity.GetRules(maxTime).TagKeys)
+	suggestForLargestCause(report, r.state.Identity.GetRules(maxTime).TagKeys)
 	report.Services = ensureNotNil(takePrefix(report.Services, limit))
 	report.Names = ensureNotNil(takePrefix(report.Names, limit))
 	report.TagKeys = ensureNotNil(takePrefix(report.TagKeys, limit))
 	return report, nil
 }
 
-// suggestTagKeys returns api.CardinalityReport.SuggestedTagKeys. It never removes the status, without which a failure
-// would be dropped as a repeat.
-func suggestTagKeys(report *api.CardinalityReport, keys []string) []string {
-	otherExcess := report.Repetition.Limits[0].ExcessFlowCount
+// suggestForLargestCause adds a suggestion for loops or for a tag key, if that is the largest cause. It does so only if
+// that cause has most flows, or report has a suggestion for a smaller one. tagKeys are the cluster's.
+func suggestForLargestCause(report *api.CardinalityReport, tagKeys []string) {
+	loopExcess, templateExcess, tagExcess := report.Repetition.Limits[0].ExcessFlowCount, 0, 0
 	if len(report.Names) > 0 {
-		otherExcess = max(otherExcess, report.Names[0].ExcessFlowCount)
+		templateExcess = report.Names[0].ExcessFlowCount
 	}
-	if len(report.TagKeys) == 0 || report.TagKeys[0].ExcessFlowCount <= otherExcess {
-		return nil
+	// Without the status, a failure would be dropped as a repeat.
+	keyIndex := -1
+	if len(report.TagKeys) > 0 && report.TagKeys[0].Key != otlp.StatusCodeKey {
+		keyIndex, tagExcess = slices.Index(tagKeys, report.TagKeys[0].Key), report.TagKeys[0].ExcessFlowCount
 	}
-	index := slices.Index(keys, report.TagKeys[0].Key)
-	if index < 0 || keys[index] == otlp.StatusCodeKey {
-		return nil
+	hasSuggestion := len(report.Names) > 0 || report.ConnectionSetup != nil ||
+		report.Repetition.SuggestedMaxSiblingCount > 0
+	switch {
+	case !hasSuggestion && 2*tagExcess <= report.FlowCount:
+	case keyIndex >= 0 && tagExcess > max(loopExcess, templateExcess):
+		report.SuggestedTagKeys = slices.Delete(slices.Clone(tagKeys), keyIndex, keyIndex+1)
+	case loopExcess > templateExcess:
+		report.Repetition.SuggestedMaxSiblingCount = max(report.Repetition.SuggestedMaxSiblingCount, 1)
 	}
-	return slices.Delete(slices.Clone(keys), index, index+1)
 }
 
 func convertRepetition(repetition shape.Repetition, limit int) api.Repetition {

@@ -35,18 +35,35 @@ func TestOwnRecordPrecedesTheGroupsOfAWindow(t *testing.T) {
 	require.Equal(t, expected, memberships)
 }
 
-func TestTagKeyIsSuggestedOnlyAsTheLargestCause(t *testing.T) {
+func TestLargestCauseHasASuggestionIfAnyHas(t *testing.T) {
 	keys := []string{"otel.status_code", "merchant.id", "error.type"}
-	suggestKeys := func(key string, keyExcess, loopExcess int) []string {
-		return suggestTagKeys(&api.CardinalityReport{
-			TagKeys:    []api.TagCardinality{{Key: key, Cardinality: api.Cardinality{ExcessFlowCount: keyExcess}}},
-			Repetition: api.Repetition{Limits: []api.SiblingLimit{{ExcessFlowCount: loopExcess}}},
-		}, keys)
+	otherKeys := []string{"otel.status_code", "error.type"}
+	for _, test := range []struct {
+		key                                   string
+		tagExcess, loopExcess, templateExcess int
+		expectedKeys                          []string
+		expectedLimit                         int
+	}{
+		{"merchant.id", 9, 2, 1, otherKeys, 0},
+		{"merchant.id", 60, 0, 0, otherKeys, 0},
+		{"merchant.id", 9, 2, 0, nil, 0},
+		{"merchant.id", 2, 9, 1, nil, 1},
+		{"merchant.id", 2, 3, 9, nil, 0},
+		{"otel.status_code", 60, 0, 1, nil, 0},
+		{"removed.key", 60, 0, 1, nil, 0},
+	} {
+		report := &api.CardinalityReport{
+			FlowCount:  100,
+			TagKeys:    []api.TagCardinality{{Key: test.key, Cardinality: api.Cardinality{ExcessFlowCount: test.tagExcess}}},
+			Repetition: api.Repetition{Limits: []api.SiblingLimit{{ExcessFlowCount: test.loopExcess}}},
+		}
+		if test.templateExcess > 0 {
+			report.Names = []api.NameCardinality{{Cardinality: api.Cardinality{ExcessFlowCount: test.templateExcess}}}
+		}
+		suggestForLargestCause(report, keys)
+		require.Equal(t, test.expectedKeys, report.SuggestedTagKeys, test)
+		require.Equal(t, test.expectedLimit, report.Repetition.SuggestedMaxSiblingCount, test)
 	}
-	require.Equal(t, []string{"otel.status_code", "error.type"}, suggestKeys("merchant.id", 40, 2))
-	require.Nil(t, suggestKeys("merchant.id", 2, 40))
-	require.Nil(t, suggestKeys("otel.status_code", 40, 2))
-	require.Nil(t, suggestKeys("removed.key", 40, 2))
 }
 
 func TestPrefixMustSelectOneFingerprint(t *testing.T) {

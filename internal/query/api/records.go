@@ -153,8 +153,8 @@ type CardinalityReport struct {
 	Repetition Repetition           `json:"repetition"`
 	// ConnectionSetup is nil if no flow has such a span.
 	ConnectionSetup *ConnectionSetup `json:"connection_setup"`
-	// SuggestedTagKeys is nil unless the first of TagKeys has a higher excess than each template and than loops. It then
-	// has the cluster's other tag keys.
+	// SuggestedTagKeys has the cluster's tag keys without the first of TagKeys, if that is the largest cause and matters.
+	// Otherwise it is nil.
 	SuggestedTagKeys []string `json:"suggested_tag_keys"`
 }
 
@@ -169,7 +169,7 @@ type ConnectionSetup struct {
 
 // Repetition measures how the numbers of equal siblings multiply flows.
 type Repetition struct {
-	// SuggestedMaxSiblingCount removes nearly all of those flows. It is 0 if there are none.
+	// SuggestedMaxSiblingCount removes nearly all of those flows. It is 0 if there are too few to matter.
 	SuggestedMaxSiblingCount int `json:"suggested_max_sibling_count"`
 	// Limits has the values from 1 in ascending order.
 	Limits []SiblingLimit `json:"limits"`

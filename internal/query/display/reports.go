@@ -173,7 +173,7 @@ func (p *Printer) printTemplates(report *api.CardinalityReport, connectionFlags 
 
 func (p *Printer) printRepetition(repetition *api.Repetition, connectionFlags string) {
 	if repetition.SuggestedMaxSiblingCount == 0 {
-		p.Printf("No flows differ only in the length of a loop.")
+		p.Printf("Flows that exist only because of the length of a loop: %d", repetition.Limits[0].ExcessFlowCount)
 		return
 	}
 	p.PrintRow("FLOWS", "REPEATS UP TO", "SERVICE", "REPEATED SPAN")

@@ -14,8 +14,8 @@ const maxMeasuredLimit = 3
 type Repetition struct {
 	// ExcessFlowCounts has the decrease in distinct flows under each max_sibling_count, from 1.
 	ExcessFlowCounts [maxMeasuredLimit]int
-	// SuggestedLimit is the highest of those values that merges flows, and leaves at most a tenth more than 1 does. It
-	// is zero if none merges flows.
+	// SuggestedLimit is the highest of those values that leaves at most a tenth more flows than 1 does. It is zero if
+	// that value would merge no flows.
 	SuggestedLimit int
 	// Operations is in descending order of FlowCount.
 	Operations []*RepeatedOperation
@@ -72,10 +72,12 @@ func (a *CardinalityAnalysis) MeasureRepetition() (result Repetition) {
 		slices.Sort(hashes)
 		remainingCount := len(slices.Compact(hashes))
 		result.ExcessFlowCounts[index] = len(a.flows) - remainingCount
-		fewestCount := len(a.flows) - result.ExcessFlowCounts[0]
-		if remainingCount < len(a.flows) && remainingCount <= fewestCount+fewestCount/10 {
+		if fewestCount := len(a.flows) - result.ExcessFlowCounts[0]; remainingCount <= fewestCount+fewestCount/10 {
 			result.SuggestedLimit = index + 1
 		}
+	}
+	if result.ExcessFlowCounts[result.SuggestedLimit-1] == 0 {
+		result.SuggestedLimit = 0
 	}
 	result.Operations = slices.SortedFunc(maps.Values(a.repeated), func(left, right *RepeatedOperation) int {
 		return cmp.Or(right.FlowCount-left.FlowCount, cmp.Compare(left.Service, right.Service),

@@ -51,6 +51,6 @@ func TestSuggestedLimitRemovesNearlyAllRepetition(t *testing.T) {
 	require.Equal(t, 1, repetition.SuggestedLimit)
 	require.Equal(t, []*RepeatedOperation{{"shop", "get", 3, 4, 4}}, repetition.Operations)
 	require.Equal(t, 2, measureFlows(10, loops...).SuggestedLimit)
-	require.Equal(t, 1, measureFlows(10, loops[:2]...).SuggestedLimit)
+	require.Zero(t, measureFlows(10, loops[:2]...).SuggestedLimit)
 	require.Zero(t, measureFlows(0).SuggestedLimit)
 }

@@ -131,21 +131,23 @@ test("an error leaves the form, and can be retried", () => runOnPage(async (page
 }, {}, { allowsFailedRequests: true }));
 
 test("Changes lists every flow", () => runOnPage(async (page) => {
-  await openRoute(page, changesRoute, "177 new");
-  const card = getCard(page, "177 new");
-  for (const count of [127, 77]) await card.getByRole("button", { name: `Show more (${count} left)` }).click();
-  await card.locator("tbody tr").nth(176).waitFor();
+  await openRoute(page, changesRoute, "137 new");
+  const card = getCard(page, "137 new");
+  for (const count of [87, 37]) await card.getByRole("button", { name: `Show more (${count} left)` }).click();
+  await card.locator("tbody tr").nth(136).waitFor();
+  // Each shorter loop of failing charges is a subset of the next longer one.
+  assert.equal(await getCard(page, "40 subsets").locator("tbody tr").count(), 40);
 }));
 
 test("Changes shows shifts and causes, and filters by service", () => runOnPage(async (page) => {
   await openRoute(page, changesRoute, "1 slower or faster");
   assert.match(await getCard(page, "slower or faster").locator("tbody").textContent(), /find.*p50 ≈ (2\.9|3)× slower/);
   assert.match(await getCard(page, "Causes").locator("tbody").textContent(), /"Charge" in checkout.* fails41/);
-  const firstCauses = (await getCard(page, "177 new").locator("td .small").allTextContents()).slice(0, 5);
+  const firstCauses = (await getCard(page, "137 new").locator("td .small").allTextContents()).slice(0, 5);
   assert.equal(new Set(firstCauses).size, 5);
   await page.getByRole("button", { name: "Difference" }).first().click();
   await page.locator("tr.details .difference").first().waitFor();
-  await waitForView(page, "177 new", "incident-changes");
+  await waitForView(page, "137 new", "incident-changes");
   await submitField(page, "Service", "BATCH");
   await waitForView(page, /^1 new/);
   await getCard(page, "1 new").getByText(/"commit" in batch.* fails/).waitFor();

@@ -33,7 +33,7 @@ function createCommand(title, subcommand, values) {
 /** @param {Repetition} repetition */
 const createRepetitionCard = ({ suggested_max_sibling_count: suggestedCount, limits, operations }) =>
   createCard("Loops of different lengths", suggestedCount === 0
-    ? createElement("p.muted", "No flows differ only in their numbers of equal siblings.")
+    ? createElement("p.muted", "Too few flows differ only in their numbers of equal siblings to matter.")
     : [
       createElement("div.columns",
         createElement("div", createTable(operations, "", [
