@@ -18,7 +18,7 @@ import (
 // The sizes in docs/formats/streams.md.
 const (
 	blockAlignment   = 4096
-	blockHeaderSize  = 9
+	blockHeaderSize  = 13
 	recordHeaderSize = 11
 )
 
