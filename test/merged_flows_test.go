@@ -50,7 +50,8 @@ func TestIgnoredSpansThatCountDistinguishFlows(t *testing.T) {
 func TestDefaultTagKeysHaveTheRPCStatusOfEveryConvention(t *testing.T) {
 	t.Parallel()
 	var traces [][]harness.Span
-	for _, key := range []string{"rpc.grpc.status_code", "rpc.response.status_code", "rpc.status_code", "grpc.status_code"} {
+	keys := []string{"rpc.grpc.status_code", "rpc.response.status_code", "rpc.status_code", "grpc.status_code"}
+	for _, key := range keys {
 		for _, status := range []string{"OK", "PERMISSION_DENIED"} {
 			traces = append(traces, []harness.Span{{Name: "pay", Attributes: map[string]any{key: status}}})
 		}

@@ -22,6 +22,7 @@ func listTagKeyNotices(state *metadata.State) []api.Problem {
 	return []api.Problem{{
 		Description: "The tag keys lack these defaults, so a trace that differs only in them is dropped as a repeat: " +
 			strings.Join(missing, ", ") + ".",
-		Remedy: "To add them, run `flowdedup config set --tag-keys " + argument + "`. Flows that have them are then new once.",
+		Remedy: "To add them, run `flowdedup config set --tag-keys " + argument + "`. " +
+			"Flows that have them are then new once.",
 	}}
 }

@@ -166,9 +166,6 @@ func (l *leadership) planMembership() (next membership, description string) {
 			// Elections ignore a learner's log, so it may hold entries that every voter has lost.
 			return current.addLearner(m.Peer, l.term), "replace learner on " + string(m.Node)
 		case !m.isVoter() && state.currentTicks > 0:
-			if silent := l.selectSilentVoter(); silent.ID != 0 {
-				return current.removeNode(silent.Node), "remove voter on " + string(silent.Node)
-			}
 			return l.planPromotion(m), "promote learner on " + string(m.Node)
 		}
 	}
@@ -190,23 +187,20 @@ func (l *leadership) planPromotion(learner member) membership {
 	replaceable := slices.DeleteFunc(current.listVoters(), func(voter member) bool {
 		return l.isDesired(voter) || !current.enterJoint(learner, voter).hasQuorum(l.isActive)
 	})
-	if placement.GetOverlap == nil || len(replaceable) == 0 || len(current.listVoters()) < len(placement.Desired) {
+	if len(replaceable) == 0 || len(current.listVoters()) < len(placement.Desired) {
 		return current.setMember(member{ID: learner.ID, Peer: learner.Peer})
 	}
 	return current.enterJoint(learner, slices.MaxFunc(replaceable, func(a, b member) int {
-		return cmp.Or(placement.GetOverlap(learner.Node, a.Node)-placement.GetOverlap(learner.Node, b.Node),
+		return cmp.Or(placement.measureOverlap(learner.Node, a.Node)-placement.measureOverlap(learner.Node, b.Node),
 			l.getFollower(a.ID).silentTicks-l.getFollower(b.ID).silentTicks)
 	}))
 }
 
-// selectSilentVoter returns the voter to remove before a promotion that cannot use a joint membership. Its vote is
-// missing anyway, and with four voters the group would depend on the new one too.
-func (l *leadership) selectSilentVoter() member {
-	voters, placement := l.replica.group.record.Membership.listVoters(), &l.replica.group.placement
-	return findFirst(voters, func(voter member) bool {
-		return placement.GetOverlap == nil && len(voters) > 2 && !l.isDesired(voter) && !l.isActive(voter) &&
-			l.canRemove(voter)
-	})
+func (p *Placement) measureOverlap(first, second model.NodeID) int {
+	if p.GetOverlap == nil {
+		return 0
+	}
+	return p.GetOverlap(first, second)
 }
 
 // canRemove reports whether the other voters have an active quorum.

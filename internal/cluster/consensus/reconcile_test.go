@@ -86,7 +86,7 @@ func TestJointMembershipEndsAfterAnyInterruption(t *testing.T) {
 	}
 }
 
-func TestReplicasMoveWithoutJointConsensus(t *testing.T) {
+func TestReplicasMoveWithoutKnownFailureDomains(t *testing.T) {
 	runInVirtualTime(t, 2*zoneCount, func(_ *testing.T, f *fixture) {
 		f.placement.GetOverlap = nil
 		f.setDesiredNodes(3, 4, 5)

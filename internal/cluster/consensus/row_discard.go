@@ -20,7 +20,7 @@ const (
 var errNoSpaceToMoveRows = errors.New("the node has no disk space for the file's other rows")
 
 // DiscardAttachedRows deletes the attached rows whose keys start with prefix, which no command has read or will read.
-// Their space is freed some time after the commit. It needs format version 5.
+// Their space is freed some time after the commit.
 func (b *Batch) DiscardAttachedRows(prefix []byte) {
 	b.DeleteEach(prefix, GetPrefixEnd(prefix))
 	b.discardedPrefixes = append(b.discardedPrefixes, slices.Clone(prefix))

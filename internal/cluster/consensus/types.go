@@ -44,8 +44,7 @@ type Placement struct {
 	// Desired lists the nodes that should hold a replica, in order of preference as leader. Store IDs are
 	// ignored. If it is empty, the group keeps its current nodes.
 	Desired []Peer
-	// GetOverlap, if set, returns a higher value the more failure domains two nodes share. Voters are then replaced
-	// through joint consensus, which needs format version 5 on every node. It must not block.
+	// GetOverlap, if set, returns a higher value the more failure domains two nodes share. It must not block.
 	GetOverlap func(first, second model.NodeID) int
 	// Down lists nodes that must not lead. Such a node may be cut off from new placements, so the other
 	// voters ask it for leadership.

@@ -89,7 +89,7 @@ func (c *controller) placeReplicas(state *State, groups []*Group, pool *candidat
 			others := excludeNode(group.Desired, member.Process.Node)
 			holders := state.lookUpMembers(others)
 			best := pool.chooseCandidate(key, holders)
-			if best != nil && (c.isDeparting(member, now) || mayRebalance && pool.isBetter(state, best, member, holders)) {
+			if best != nil && (c.isDeparting(member, now) || mayRebalance && pool.isBetter(best, member, holders)) {
 				group.Desired = slices.Insert(others, len(others), best.Process.Node)
 				pool.addLoad(member.Process.Node, -1)
 				best.load++
@@ -125,7 +125,7 @@ func (g *Group) addFounder(member *Member) {
 
 // isBetter reports whether moving a replica from member to replacement separates it further from
 // holders, or else frees a reserved node, or else evens out the loads.
-func (p *candidatePool) isBetter(state *State, replacement *candidate, member *Member, holders []*Member) bool {
+func (p *candidatePool) isBetter(replacement *candidate, member *Member, holders []*Member) bool {
 	gain := getOverlapCost(member, holders...) - getOverlapCost(replacement.Member, holders...)
 	current := p.byNode[member.Process.Node]
 	if gain != 0 || current == nil {

@@ -30,7 +30,7 @@ type ProbeLimits struct {
 	BestRoundTripTime time.Duration
 }
 
-// probeMethod extends pingMethod, so that a build of format version 3 or 4 answers it, without an attachment.
+// probeMethod extends pingMethod with an attachment.
 var probeMethod = Method[probeMessage, probeMessage]{Name: pingMethod.Name, Lane: probeLane, AllowsRemovedCaller: true}
 
 type probeMessage struct{ Attachment }

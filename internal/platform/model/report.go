@@ -46,7 +46,7 @@ type Claim struct {
 type LateCount struct {
 	Service   string
 	SpanCount uint64
-	// ErrorCount counts those of the spans whose status code is ERROR. It needs FormatVersion4.
+	// ErrorCount counts those of the spans whose status code is ERROR.
 	ErrorCount uint64 `cbor:",omitempty"`
 	// Lateness is the time from the window's close to the arrival, capped at the lookback.
 	Lateness       Histogram

@@ -17,7 +17,7 @@ type flowFeatures struct {
 	labels, calls []uint64
 	// structure ignores the duration band, and unrepeated also the numbers of equal siblings.
 	structure, unrepeated uint64
-	// banded is structure with the duration band. Nodes before format version 5 never find it.
+	// banded is structure with the duration band.
 	banded uint64
 	// A truncated shape has omissions instead of the three hashes of its structure.
 	omissions []uint64

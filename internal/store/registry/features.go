@@ -16,7 +16,7 @@ type featureQuery struct {
 }
 
 // VisitKnownFeatures passes those of features that an announced flow of shard has in buckets to visit, in pages. The
-// shard searches, because the shapes of a week are about 60 MB. It needs model.FormatVersion4.
+// shard searches, because the shapes of a week are about 60 MB.
 func (c *Client) VisitKnownFeatures(
 	ctx context.Context, shard model.Shard, features []uint64, buckets model.TimeRange, visit func([]uint64) error,
 ) error {

@@ -40,7 +40,7 @@ func (m *machine) extendLargeBuckets(starts []model.Time) {
 }
 
 // NewLargeMemberTask returns a task whose members are one large trace, which their groups have admitted and which is
-// not stored yet. It is never due, because the link worker finishes it with that trace. It needs model.FormatVersion5.
+// not stored yet. It is never due, because the link worker finishes it with that trace.
 func NewLargeMemberTask(anchor model.Time) Task {
 	return Task{ID: TaskID{Queue: DeferredIndirectLinks, Anchor: anchor}, Action: AddLargeMember, Due: noAnchor}
 }

@@ -228,7 +228,7 @@ type ShardState struct {
 	ExportCursor uint64
 	// ExportedRanges has additions after ExportCursor that the export has passed too.
 	ExportedRanges SequenceRanges `cbor:",omitempty"`
-	// ExportSkips is nil until an export has run with model.FormatVersion5.
+	// ExportSkips is nil until an export has run.
 	ExportSkips *metadata.ExportSkips `cbor:",omitempty"`
 }
 

@@ -35,11 +35,10 @@ type Outcome struct {
 	LossyBuckets []model.Time `cbor:",omitempty"`
 	// Claims are enqueued under new numbers. They replace claims whose traces are large or have lost spans.
 	Claims []Task `cbor:",omitempty"`
-	// ExternalParents lists the records in which to set HasExternalParent, now or when they are stored. It needs
-	// model.FormatVersion5.
+	// ExternalParents lists the records in which to set HasExternalParent, now or when they are stored.
 	ExternalParents []RecordKey `cbor:",omitempty"`
 	// PartialRecords lists the records that get HasExternalParent and the mark Partial, unless they are announced.
-	// WholeRecords lists those that a task with CheckFragment has found whole. Both need model.FormatVersion5.
+	// WholeRecords lists those that a task with CheckFragment has found whole.
 	PartialRecords []RecordKey `cbor:",omitempty"`
 	WholeRecords   []RecordKey `cbor:",omitempty"`
 	// Finished lists the tasks to delete.
