@@ -31,6 +31,7 @@ type Node struct {
 	disk      *diskMonitor
 	transport *transport.Transport
 	consensus *consensus.Service
+	storeDisk *host.MeteredDisk
 	metadata  *metadata.Service
 	queries   *query.Handler
 	reads     readbudget.Budget
@@ -102,14 +103,18 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	// Raft and the metadata cannot continue after a failed write. Streams and assembly can.
 	waitingHost := n.Host
 	waitingHost.Disk = host.NewSpaceWaitingDisk(ctx, n.Host.Disk, n.Logger)
+	n.storeDisk = &host.MeteredDisk{FS: n.Host.Disk} // A wait for space is no latency.
+	storeHost := n.Host
+	storeHost.Disk = host.NewSpaceWaitingDisk(ctx, n.storeDisk, n.Logger)
 	if n.consensus, err = consensus.New(consensus.Config{
-		Host: waitingHost, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
+		Host: storeHost, Directory: n.getPath("raft"), Process: n.process, Address: self.Address,
 		MemoryBudget: n.MemoryBudget / storeMemoryDivisor, DiskBudget: n.disk.getMaxSize(), Gate: n.Gate,
 		Transport: n.transport, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
 	n.startComponent("consensus", n.consensus.Run)
+	n.startComponent("store probes", n.probeSlowStore)
 	if n.metadata, err = metadata.New(metadata.Config{
 		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds,
 		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,

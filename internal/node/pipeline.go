@@ -214,6 +214,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		IsDiskFailed:     streams.IsDiskFailed,
 		WriteLatency:     streams.WriteLatency,
 		ReadLatency:      streams.ReadLatency,
+		StoreLatency:     p.node.storeDisk.GetLatency(),
 		StreamBytes:      streams.StoredBytes,
 		StreamEnds:       streams.Ends,
 		CopiedFileCount:  streams.CopiedFileCount,

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // editHeartbeats adds edit to the changes of the heartbeats of nodes.
@@ -106,24 +104,23 @@ func TestSlowReadsEvictOnceSealingIsBehind(t *testing.T) {
 	require.Zero(t, loop.state.countLoads()["node1"].leaderCount)
 }
 
-// NodeStatus.ReadLatency omits the Raft store, so its slow reads show only in the Cursor of the node's shards.
 func TestNodeWithSlowStoreReadsDelaysNoSealing(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, newTestState(t, 3))
+	loop.editHeartbeats(func(request *heartbeatRequest) { request.Status.StoreBytes = 1 << 20 }, "node0", "node2")
 	loop.runSteps(60)
 	faultStart := loop.state.Cursor
 	loop.editHeartbeats(func(request *heartbeatRequest) {
+		request.Status.StoreBytes, request.Status.StoreLatency = 1<<20, 900*time.Millisecond
 		for index, progress := range request.Status.Shards {
 			request.Status.Shards[index].Cursor = faultStart.Add(progress.Cursor.Sub(faultStart) / 4)
 		}
 	}, "node1")
-	loop.runSteps(240)
-	var failure error
-	if lag := loop.state.getLag(loop.state.Cursor); lag > maxWindowPlusLag {
-		failure = fmt.Errorf("the lag of Cursor is %s, and node1 leads %d groups", lag,
-			loop.state.countLoads()["node1"].leaderCount)
+	for range 240 {
+		loop.runSteps(1)
+		require.LessOrEqual(t, loop.state.getLag(loop.state.Cursor), maxWindowPlusLag)
 	}
-	knownissues.ExpectFailure(t, failure)
+	require.Equal(t, FaultSlowDisk, loop.state.GetEvictionFault("node1"))
 }
 
 func TestSealingBacklogOfABusyClusterEvictsNobody(t *testing.T) {
@@ -135,18 +132,25 @@ func TestSealingBacklogOfABusyClusterEvictsNobody(t *testing.T) {
 		idleInterval int
 	}{
 		"all disks are busy": {node1: NodeStatus{ReadLatency: highLatency}, others: NodeStatus{ReadLatency: highLatency / 8}},
-		"overloaded node":    {node1: NodeStatus{ReadLatency: highLatency, IsOverloaded: true}},
-		"starved process":    {node1: NodeStatus{ReadLatency: highLatency, SchedulingDelay: highLatency / 2}},
-		"bursts of reads":    {node1: NodeStatus{ReadLatency: highLatency}, idleInterval: 15},
+		"all stores are busy": {
+			node1: NodeStatus{StoreLatency: highLatency}, others: NodeStatus{StoreLatency: highLatency / 8},
+		},
+		"overloaded node": {node1: NodeStatus{ReadLatency: highLatency, IsOverloaded: true}},
+		"starved process": {node1: NodeStatus{ReadLatency: highLatency, SchedulingDelay: highLatency / 2}},
+		"bursts of reads": {node1: NodeStatus{ReadLatency: highLatency}, idleInterval: 15},
 	} {
 		t.Run(name, func(t *testing.T) {
 			loop := startControlLoop(t, newTestState(t, 3))
 			loop.delaySealing(time.Hour)
-			loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.ReadLatency = test.others.ReadLatency }, "node0", "node2")
+			loop.editHeartbeats(func(r *heartbeatRequest) {
+				r.Status.ReadLatency, r.Status.StoreLatency = test.others.ReadLatency, test.others.StoreLatency
+				r.Status.StoreBytes = 1 << 20
+			}, "node0", "node2")
 			loop.editHeartbeats(func(r *heartbeatRequest) {
 				if test.idleInterval == 0 || int(loop.now.Seconds())%test.idleInterval != 0 {
 					r.Status.ReadLatency, r.Status.IsOverloaded = test.node1.ReadLatency, test.node1.IsOverloaded
-					r.Status.SchedulingDelay = test.node1.SchedulingDelay
+					r.Status.SchedulingDelay, r.Status.StoreLatency = test.node1.SchedulingDelay, test.node1.StoreLatency
+					r.Status.StoreBytes = 1 << 20
 				}
 			}, "node1")
 			loop.requireAllLive(180)

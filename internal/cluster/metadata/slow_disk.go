@@ -13,7 +13,8 @@ const (
 	// exceed slowDiskFactor times the median, because overload slows the disks of all nodes.
 	SlowDiskLatency = 300 * time.Millisecond
 	slowDiskFactor  = 10
-	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency, once decisions or sealing lag.
+	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency and NodeStatus.StoreLatency, once
+	// decisions or sealing lag.
 	SuspectDiskLatency = 100 * time.Millisecond
 	// suspectDiskTimeout is how long SuspectDiskLatency must be exceeded if only sealing is behind. A large trace also
 	// delays sealing, and causes a burst of reads on the nodes that hold its spans.
@@ -30,35 +31,49 @@ func (s *Service) sleepAndMeasureDelay(ctx context.Context, duration time.Durati
 	return err
 }
 
-type diskLatencies struct{ write, read time.Duration }
+type diskLatencies struct{ write, read, store time.Duration }
 
 // getMedianLatencies returns nil if too few members report for a comparison.
 func (c *controller) getMedianLatencies(now time.Duration) *diskLatencies {
-	var writes, reads []time.Duration
+	var writes, reads, stores []time.Duration
 	for _, node := range c.nodes {
 		if c.isReporting(node, now) && !node.status.IsDiskFailed {
 			writes, reads = append(writes, node.status.WriteLatency), append(reads, node.status.ReadLatency)
+			if node.status.StoreBytes > 0 { // Most nodes of a large cluster have no Raft store.
+				stores = append(stores, node.status.StoreLatency)
+			}
 		}
 	}
 	if len(writes) < max(groupSize, len(c.nodes)/2) {
 		return nil
 	}
-	slices.Sort(writes)
-	slices.Sort(reads)
-	return &diskLatencies{write: writes[len(writes)/2], read: reads[len(reads)/2]}
+	return &diskLatencies{write: getUpperMedian(writes), read: getUpperMedian(reads), store: getUpperMedian(stores)}
+}
+
+// getUpperMedian sorts latencies, and returns the upper middle element or zero.
+func getUpperMedian(latencies []time.Duration) time.Duration {
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
 }
 
 // isSuspectDisk reports whether a latency of status exceeds SuspectDiskLatency and slowDiskFactor times its median.
 func isSuspectDisk(status *NodeStatus, medians *diskLatencies) bool {
-	return medians != nil && (status.WriteLatency > max(SuspectDiskLatency, slowDiskFactor*medians.write) ||
-		status.ReadLatency > max(SuspectDiskLatency, slowDiskFactor*medians.read))
+	isSuspect := func(latency, median time.Duration) bool {
+		return latency > max(SuspectDiskLatency, slowDiskFactor*median)
+	}
+	return medians != nil && (isSuspect(status.WriteLatency, medians.write) ||
+		isSuspect(status.ReadLatency, medians.read) || isSuspect(status.StoreLatency, medians.store))
 }
 
 // checkSlowDisk updates n.suspectDisk, and reports whether n has FaultSlowDisk. Such a node still makes progress, but
 // every reader waits for it.
 func (n *observedNode) checkSlowDisk(state *State, medians *diskLatencies, now time.Duration) bool {
 	status := &n.status
-	isStarved := max(status.WriteLatency, status.ReadLatency) <= processorWaitCount*status.SchedulingDelay
+	isStarved := max(status.WriteLatency, status.ReadLatency, status.StoreLatency) <=
+		processorWaitCount*status.SchedulingDelay
 	// The disk of an overloaded node may only have more work than the others.
 	isSuspect := isSuspectDisk(status, medians) && !isStarved && !status.IsOverloaded
 	suspectDuration := n.suspectDisk.measureStall(0, isSuspect, now)

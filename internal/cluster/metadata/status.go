@@ -19,6 +19,8 @@ type NodeStatus struct {
 	WriteLatency time.Duration `cbor:",omitempty"`
 	// ReadLatency is the recent average duration of a read of a stream file.
 	ReadLatency time.Duration `cbor:",omitempty"`
+	// StoreLatency is the higher of those for a read and for a sync of the Raft store's files.
+	StoreLatency time.Duration `cbor:",omitempty"`
 	// SchedulingDelay is the recent peak of the time for which a goroutine waited for a processor.
 	SchedulingDelay time.Duration `cbor:",omitempty"`
 	// HasInvalidCertificate is true while the node's certificate is outside its validity period, by the node's clock.

@@ -15,9 +15,6 @@ import (
 // stallTimeout is the age at which a running disk operation counts as stalled.
 const stallTimeout = 4 * time.Second
 
-// latencyReadSize is the size in bytes to which the duration of a larger read is scaled.
-const latencyReadSize = 1 << 20
-
 // Health is the recent behaviour of the disk.
 type Health struct {
 	IsStalled bool
@@ -25,7 +22,7 @@ type Health struct {
 	WriteError error
 	// WriteLatency is an exponential moving average of the duration of a synced write.
 	WriteLatency time.Duration
-	// ReadLatency is the same for a read of up to latencyReadSize bytes.
+	// ReadLatency is the same for a read.
 	ReadLatency time.Duration
 }
 
@@ -36,12 +33,12 @@ func (h Health) GetMaxLatency() time.Duration { return max(h.WriteLatency, h.Rea
 func (h Health) IsFailed() bool { return h.IsStalled || h.WriteError != nil }
 
 type healthTracker struct {
+	writes, reads host.LatencyAverage
+
 	mutex sync.Mutex
 	// startTimes holds a time.Time for each running operation, oldest first.
-	startTimes   list.List
-	writeError   error
-	writeLatency time.Duration
-	readLatency  time.Duration
+	startTimes list.List
+	writeError error
 }
 
 // GetHealth returns the disk's health without accessing it.
@@ -49,7 +46,7 @@ func (s *Store) GetHealth() Health {
 	s.health.mutex.Lock()
 	defer s.health.mutex.Unlock()
 	health := Health{
-		WriteError: s.health.writeError, WriteLatency: s.health.writeLatency, ReadLatency: s.health.readLatency,
+		WriteError: s.health.writeError, WriteLatency: s.health.writes.GetAverage(), ReadLatency: s.health.reads.GetAverage(),
 	}
 	if oldest := s.health.startTimes.Front(); oldest != nil {
 		startTime, _ := oldest.Value.(time.Time)
@@ -86,10 +83,8 @@ func (t *healthTracker) endOperation(operation *list.Element) {
 }
 
 func (t *healthTracker) trackWrite(write func() error) error {
-	startTime := time.Now()
-	err := t.trackOperation(write)
-	t.addLatency(&t.writeLatency, time.Since(startTime))
-	return err
+	defer t.writes.AddOperation(time.Now(), 0)
+	return t.trackOperation(write)
 }
 
 // trackOperation records a stall or an error of write.
@@ -100,13 +95,6 @@ func (t *healthTracker) trackOperation(write func() error) error {
 		t.setWriteError(err)
 	}
 	return err
-}
-
-// addLatency caps latency, so that the few operations in progress during a pause move the average little.
-func (t *healthTracker) addLatency(average *time.Duration, latency time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	*average += (min(latency, time.Second) - *average) / 16
 }
 
 func (t *healthTracker) setWriteError(err error) {

@@ -289,9 +289,9 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 		return nil
 	}
 	defer f.store.health.endOperation(f.store.health.beginOperation())
-	startTime, health := time.Now(), &f.store.health
+	startTime := time.Now()
 	count, err := f.file.ReadAt(destination, offset)
-	health.addLatency(&health.readLatency, time.Since(startTime)/time.Duration(1+len(destination)/latencyReadSize))
+	f.store.health.reads.AddOperation(startTime, len(destination))
 	switch {
 	case count == len(destination):
 		return nil
