@@ -75,8 +75,8 @@ func TestSuspensionOfBothClocksBackdatesNoArrival(t *testing.T) {
 	})
 }
 
-// requireCorrectArrivals sends a span to each of the nodes at indexes, every 20 ms for 2 s. An acknowledged one must have
-// an arrival within 100 ms of its request, and each node must acknowledge all from its fourth on.
+// requireCorrectArrivals sends a span to each of the nodes at indexes, every 20 ms for 2 s. An acknowledged one must
+// have an arrival within 100 ms of its request, and each node must acknowledge all from its fourth on.
 func requireCorrectArrivals(t *testing.T, c *simcluster.Cluster, indexes ...int) {
 	for round := range 100 {
 		for _, index := range indexes {

@@ -33,7 +33,7 @@ func TestRequestOfAWriterWithAWrongClockIsNeitherAcknowledgedNorKept(t *testing.
 
 func TestFollowerWithAWrongClockFailsNoRequest(t *testing.T) {
 	for _, clockError := range []int64{-5000, -110, 110, 5000} {
-		runWithCluster(t, func(t *testing.T, c *testCluster) {
+		runWithCluster(t, func(_ *testing.T, c *testCluster) {
 			c.follower.clockError.Store(clockError)
 			for range 2 {
 				c.appendRequests()
