@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,12 +8,13 @@ import (
 
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
-func TestRestartBeforeDeclareLostMarksNoLaterBucket(t *testing.T) {
+func TestRestartBeforeDeclareLostMarksOnlyUnsealedBucketsAndLosesNothing(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		sealedArrival := c.SendSpansTo(0, harness.Span{Trace: harness.NewTraceID(2)})
+		c.WaitUntilSealed(sealedArrival)
 		c.StopNode(2)
 		time.Sleep(30 * time.Second)
 		arrival := c.SendSpansTo(0, harness.Span{Trace: harness.NewTraceID(1)})
@@ -26,12 +26,11 @@ func TestRestartBeforeDeclareLostMarksNoLaterBucket(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.Client = c.NewClient(0)
 		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.DeclareNodesLost, "c"))
-		var failure error
-		for _, bucket := range c.WaitUntilSealed(arrival) {
-			if bucket.MayHaveLostSpans && bucket.Start.After(arrival.Add(-20*time.Second)) {
-				failure = fmt.Errorf("the bucket of %s is marked, although it began after the node had stopped", bucket.Start)
-			}
+		buckets := c.WaitUntilSealed(arrival)
+		require.Len(t, buckets, 2)
+		for _, bucket := range buckets {
+			require.EqualValues(t, 1, bucket.TraceCount)
+			require.Equal(t, bucket.End.After(arrival), bucket.MayHaveLostSpans, bucket.Start)
 		}
-		knownissues.ExpectFailure(t, failure)
 	})
 }

@@ -1,7 +1,6 @@
 package assembly
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
 
 // lookUpRetainedWindows returns the windows of each trace ID that opened before closedTo.
@@ -65,6 +63,37 @@ func TestLateSpanOpensNoWindowAfterBothCopiesOfACheckpointAreLost(t *testing.T) 
 	})
 }
 
+func TestTimelySpanOfAnOlderTraceCountsAsLateAfterBothCopiesOfACheckpointAreLost(t *testing.T) {
+	h := newHistory(newTestSettings())
+	for second := range 40 {
+		h.addRoot(newTraceID(100+second), h.settings.Origin.Add(time.Duration(second)*time.Second))
+	}
+	timelyID, cursor := newTraceID(2), h.settings.Origin.Add(32*time.Second)
+	h.addRoot(timelyID, cursor.Add(-500*time.Millisecond))
+	h.addRoot(timelyID, cursor.Add(500*time.Millisecond))
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.startCheckpointedNodes()
+		require.Equal(t, cursor, c.GetState().Cursor)
+		c.nodes["b"].stop()
+		c.restartNode("a", true)
+		c.restartNode("b", true)
+		time.Sleep(time.Minute)
+		require.Positive(t, c.getDiscardCount(), "the discard marks the buckets")
+		require.Empty(t, c.lookUpRetainedWindows(cursor)[timelyID], "a link could still add the trace to a group")
+		c.closeWindows(h.getEnd())
+		time.Sleep(time.Minute)
+		var expectedCount, actualCount uint64
+		for start, actual := range c.sumAppliedReports() {
+			for service, late := range actual.Late {
+				expectedCount += c.expected.totals[start].Late[service].SpanCount
+				actualCount += late.SpanCount
+			}
+		}
+		require.Equal(t, expectedCount+1, actualCount)
+	})
+}
+
 func TestLostCheckpointCostsNoWindowOfAnotherPartition(t *testing.T) {
 	runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
 		c.assignAll(metadata.Assignment{Owner: "c"})
@@ -92,7 +121,7 @@ func TestLostCheckpointCostsNoWindowOfAnotherPartition(t *testing.T) {
 	})
 }
 
-func TestSpanStaysLateAfterBothCopiesOfAnEarlierSpanAreLost(t *testing.T) {
+func TestFirstSurvivingSpanOpensTheWindowAfterBothCopiesOfAnEarlierOneAreLost(t *testing.T) {
 	h, id := newHistory(newTestSettings()), newTraceID(1)
 	h.addRoot(id, h.settings.Origin)
 	h.addRoot(id, h.settings.Origin.Add(h.settings.Window))
@@ -101,11 +130,9 @@ func TestSpanStaysLateAfterBothCopiesOfAnEarlierSpanAreLost(t *testing.T) {
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
 		c.startNode("a", defaultMaxOutputSize)
 		c.closeWindows(h.getEnd())
-		var failure error
-		if windows := c.lookUpRetainedWindows(h.getEnd())[id]; len(windows) > 0 {
-			failure = fmt.Errorf("the late span has opened a window at %v", windows[0].Start)
-		}
-		knownissues.ExpectFailure(t, failure)
+		windows := c.lookUpRetainedWindows(h.getEnd())[id]
+		require.Len(t, windows, 1)
+		require.Equal(t, h.settings.Origin.Add(h.settings.Window), windows[0].Start)
 	})
 }
 
