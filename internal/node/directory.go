@@ -147,6 +147,9 @@ func (n *Node) followFormatVersion(ctx context.Context) (err error) {
 		} else if err = raiseDirectoryVersion(n.Host.Disk, n.Directory, state.FormatVersion); err == nil {
 			stored = state.FormatVersion
 			n.consensus.EnableRowFiles()
+			if state.AllowsFormat(model.FormatVersion6) {
+				n.consensus.EnableFormatVersion6()
+			}
 		} else {
 			n.Logger.Warn("cannot raise the format version of the data directory", "error", err)
 			err = host.Sleep(ctx, identityRetryDelay)

@@ -11,10 +11,6 @@ import (
 	"flowdedup/internal/platform/priority"
 )
 
-// lossEntryType marks the entry that a forced reconfiguration appends. Membership changes use
-// raftpb.EntryConfChange.
-const lossEntryType = raftpb.EntryConfChangeV2
-
 func (g *Group) runMachineTasks(tasks []func() error) {
 	for _, task := range tasks {
 		if g.service.lifetime.Err() != nil || g.service.store.getFailure() != nil {
@@ -92,7 +88,8 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 	if len(batch.discardedPrefixes) > 0 {
 		g.rowDiscards.pushItems(batch.discardedPrefixes...)
 	}
-	if g.appliedIndex.Store(entries[len(entries)-1].GetIndex()); batch.deletedRowsEnd != nil {
+	g.appliedIndex.Store(entries[len(entries)-1].GetIndex())
+	if batch.deletedRowsEnd != nil {
 		g.deletedRowsEnd.Store(new(batch.deletedRowsEnd))
 		g.queueRowDeletion(batch.deletedRowsEnd)
 	}
@@ -110,7 +107,7 @@ func executeEntries(
 		command, err := getCommand(entry)
 		switch {
 		case err != nil:
-		case entry.GetType() == lossEntryType:
+		case getKind(entry) == lossEntry:
 			err = machine.ApplyLoss(batch)
 		case len(command) > 0:
 			results[offset], err = machine.Apply(batch, command)
@@ -144,7 +141,7 @@ func (r *replica) queueApply(message *raftpb.Message) {
 		if r.leadership != nil {
 			replies[offset] = r.leadership.takeReply(entry)
 		}
-		if entry.GetType() == raftpb.EntryConfChange {
+		if getKind(entry) == membershipEntry {
 			r.applyMembership(decodeMembershipEntry(entry))
 		}
 	}

@@ -14,9 +14,6 @@ import (
 	"flowdedup/internal/platform/bufferpool"
 )
 
-// attachedEntryType marks an entry that has AttachedRows, an empty key and then a command, which may be empty.
-const attachedEntryType raftpb.EntryType = 3
-
 // AttachedRows are immutable values that accompany a proposal. A replica writes each to a file when it appends the
 // entry, and never again. The state machine uses them through Reader.VisitAttachedRows and Batch.DeleteAttachedRows.
 //
@@ -34,9 +31,9 @@ func (r *AttachedRows) AddRow(key, value []byte) {
 // GetSize returns the encoded size of the rows.
 func (r *AttachedRows) GetSize() int { return len(r.data) }
 
-// encodeEntry returns the data of an entry, in the pooled memory of r, which must not be used afterwards.
-func (r *AttachedRows) encodeEntry(command []byte) []byte {
-	return bufferpool.Append(bufferpool.Append(r.data, []byte{0}), command)
+// encodeEntry returns an attachedEntry in the pooled memory of r, which must not be used afterwards.
+func (r *AttachedRows) encodeEntry(command []byte) *raftpb.Entry {
+	return newEntry(attachedEntry, bufferpool.Append(bufferpool.Append(r.data, []byte{0}), command))
 }
 
 // visitRows decodes rows up to an empty key or the end of data, and returns their size. endOffset follows value.
@@ -53,21 +50,10 @@ func visitRows(data []byte, visit func(key, value []byte, endOffset int)) (size 
 	return size, nil
 }
 
-// splitEntry decodes the data of an entry of attachedEntryType.
+// splitEntry decodes the payload of an attachedEntry.
 func splitEntry(data []byte, visit func(key, value []byte)) (rows, command []byte, err error) {
 	size, err := visitRows(data, func(key, value []byte, _ int) { visit(key, value) })
 	return data[:size], data[min(size+1, len(data)):], err
-}
-
-// getCommand returns the state machine's command in entry, which is empty if there is none.
-func getCommand(entry *raftpb.Entry) (command []byte, err error) {
-	switch entry.GetType() {
-	case raftpb.EntryNormal:
-		command = entry.Data
-	case attachedEntryType, withheldEntryType:
-		_, command, err = splitEntry(entry.Data, func(_, _ []byte) {})
-	}
-	return command, err
 }
 
 // EnableRowFiles makes the node keep attached rows in files. Until then they are keys of the state machine, as a build
@@ -135,7 +121,7 @@ func (g *Group) queueRowDeletion(upper []byte) {
 	})
 }
 
-// detachValues stores the attached rows of an entry's data, and returns them with sizes in place of values.
+// detachValues stores the attached rows of an entry's payload, and returns them with sizes in place of values.
 func (g *Group) detachValues(batch *Batch, generation uint32, data []byte) (keys AttachedRows, command []byte) {
 	rows, command, err := splitEntry(data, func(key, value []byte) {
 		keys.AddRow(key, binary.AppendUvarint(nil, uint64(len(value))))
@@ -147,25 +133,25 @@ func (g *Group) detachValues(batch *Batch, generation uint32, data []byte) (keys
 
 // attachValues is the inverse of detachValues. It omits the rows that have been deleted.
 func attachValues(state *Reader, entry *raftpb.Entry) (isWhole bool, err error) {
-	if entry.GetType() != attachedEntryType {
+	if getKind(entry) != attachedEntry {
 		return true, nil
 	}
 	var keys [][]byte
-	_, command, err := splitEntry(entry.Data, func(key, _ []byte) { keys = append(keys, key) })
+	_, command, err := splitEntry(getPayload(entry), func(key, _ []byte) { keys = append(keys, key) })
 	rows, foundCount := AttachedRows{}, 0
 	err = errors.Join(err, state.VisitAttachedRows(keys, func(index int, value []byte) {
 		rows.AddRow(keys[index], value)
 		foundCount++
 	}))
-	entry.Data = rows.encodeEntry(command)
+	entry.Data = rows.encodeEntry(command).Data
 	return foundCount == len(keys), err
 }
 
 // getDetachedSize returns the size of the values that detachValues has removed from entry.
 func getDetachedSize(entry *raftpb.Entry) (size int64) {
-	if entry.GetType() == attachedEntryType {
+	if getKind(entry) == attachedEntry {
 		// Reading or applying the entry reports the error.
-		_, _, _ = splitEntry(entry.Data, func(_, value []byte) {
+		_, _, _ = splitEntry(getPayload(entry), func(_, value []byte) {
 			valueSize, _ := binary.Uvarint(value)
 			size += int64(valueSize)
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3"
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
@@ -202,5 +203,25 @@ func TestIdleStoreIsCompactedAfterItsAttachedRowsAreDeleted(t *testing.T) {
 			}
 		}
 		require.Less(t, blobSize, int64(commandCount*valueSize/4), "the truncated log entries are removed")
+	})
+}
+
+// Raft panics on ErrCompacted when it searches the entries above its own applied index before a campaign.
+func TestEntryWithDeletedRowsIsCompactedOnlyOnceRaftKnowsThatItIsApplied(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.Nodes[2].Crash() // The log keeps the entries that this node lacks.
+		f.attachRows(0, 2)
+		group := f.getGroup(f.Nodes[0])
+		isSendable, err := group.ReadEvictedEntries(t.Context(), true)
+		require.NoError(t, err)
+		require.True(t, isSendable)
+
+		f.deleteRows()
+		time.Sleep(time.Second)
+		isSendable, err = group.ReadEvictedEntries(t.Context(), true)
+		require.NoError(t, err)
+		require.False(t, isSendable)
+		_, err = group.ReadEvictedEntries(t.Context(), false)
+		require.ErrorIs(t, err, raft.ErrCompacted)
 	})
 }

@@ -48,6 +48,8 @@ type delivery struct {
 	SourceLast *logPosition `cbor:",omitempty"`
 	// ReadsWriteDelay is false for an earlier release, which takes every replica that responds for active.
 	ReadsWriteDelay bool `cbor:",omitempty"`
+	// HasEntryKinds is false if the entries have format version 5.
+	HasEntryKinds bool `cbor:",omitempty"`
 	// fencingEpoch is that in which the oldest message was created.
 	fencingEpoch uint64
 }
@@ -167,9 +169,9 @@ func (s *Service) sendMessages(peer *peerState, box *outbox, method deliveryMeth
 		for ; count < len(messages) && size+int(messages[count].Size) <= maxDeliverySize; count++ {
 			size += int(messages[count].Size)
 		}
-		request, data := &delivery{Envelopes: make([]envelope, count)}, bufferpool.Get(size)[:0]
-		for index, outgoing := range messages[:count] {
-			request.Envelopes[index], data = outgoing.envelope, encodeProto(data, outgoing.message)
+		request, data := &delivery{HasEntryKinds: s.hasFormatVersion6.Load()}, bufferpool.Get(size)[:0]
+		for _, outgoing := range messages[:count] {
+			data = request.appendMessage(data, outgoing.envelope, outgoing.message)
 		}
 		request.fencingEpoch = messages[0].fencingEpoch
 		_, err := s.sendDelivery(s.lifetime, method, peer, messages[count-1].address, request, data)
@@ -180,6 +182,14 @@ func (s *Service) sendMessages(peer *peerState, box *outbox, method deliveryMeth
 		}
 		messages = messages[count:]
 	}
+}
+
+// appendMessage appends message to data, and header with its size to d.Envelopes.
+func (d *delivery) appendMessage(data []byte, header envelope, message *raftpb.Message) []byte {
+	extended := d.encodeMessage(data, message)
+	header.Size = uint32(len(extended) - len(data))
+	d.Envelopes = append(d.Envelopes, header)
+	return extended
 }
 
 func reportUnreachable(messages []outgoingMessage) {
@@ -302,6 +312,7 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 		if (messages[index].GetType() == raftpb.MsgSnap) != (d.Chunk != nil) {
 			return nil, errors.New("a snapshot chunk and a MsgSnap must be delivered together")
 		}
+		d.convertEntries(messages[index])
 		data = data[header.Size:]
 	}
 	if d.isTransfer() && len(messages) != 1 {

@@ -152,12 +152,11 @@ func (g *Group) forceSingleVoter(version uint64) {
 		Term: max(record.Term, last.Term) + 1, Commit: last.Index + 1,
 		Truncated: record.Truncated, Generation: record.Generation,
 	}
-	entries := []*raftpb.Entry{{Type: lossEntryType.Enum(), Term: new(record.Term), Index: new(record.Commit)}}
+	entries := []*raftpb.Entry{copyEntry(logPosition{record.Term, record.Commit}, lossEntry, nil)}
 	if builder, isBuilder := g.machine.(LossCommandBuilder); isBuilder {
 		record.Commit++
-		entries = append(entries, &raftpb.Entry{
-			Term: new(record.Term), Index: new(record.Commit), Data: builder.BuildLossCommand(),
-		})
+		position := logPosition{record.Term, record.Commit}
+		entries = append(entries, copyEntry(position, commandEntry, builder.BuildLossCommand()))
 	}
 	g.restartReplica(record, func(batch *Batch) {
 		for _, entry := range entries {

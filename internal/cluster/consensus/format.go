@@ -120,9 +120,9 @@ func decodeRowLocation(data []byte) (rowLocation, error) {
 }
 
 func (g *Group) writeEntry(batch *Batch, generation uint32, entry *raftpb.Entry) {
-	header, body := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(entry.GetType())), entry.Data
-	if entry.GetType() == attachedEntryType {
-		keys, command := g.detachValues(batch, generation, entry.Data)
+	header, body := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(getKind(entry))), getPayload(entry)
+	if getKind(entry) == attachedEntry {
+		keys, command := g.detachValues(batch, generation, body)
 		header, body = append(append(header, keys.data...), 0), command
 		bufferpool.Put(keys.data)
 	}
@@ -141,15 +141,13 @@ func deleteLog(batch *Batch, group GroupID) {
 	batch.DeleteRange(prefix, GetPrefixEnd(prefix))
 }
 
-// decodeEntry returns the entry of a log key, without its tag and group, and its value, to which the result refers.
+// decodeEntry returns the entry of a log key, without its tag and group, and its value.
 func decodeEntry(key, value []byte) (*raftpb.Entry, error) {
 	if len(key) != 8 || len(value) < entryHeaderSize {
 		return nil, fmt.Errorf("log entry %x has %d bytes: %w", key, len(value), pebble.ErrCorruption)
 	}
-	return &raftpb.Entry{
-		Index: new(binary.BigEndian.Uint64(key)), Term: new(binary.BigEndian.Uint64(value)),
-		Type: raftpb.EntryType(value[8]).Enum(), Data: value[entryHeaderSize:],
-	}, nil
+	position := logPosition{Term: binary.BigEndian.Uint64(value), Index: binary.BigEndian.Uint64(key)}
+	return copyEntry(position, entryKind(value[entryHeaderSize-1]), value[entryHeaderSize:]), nil
 }
 
 // decodeEntries calls decodeEntry for rows in the format of AttachedRows, which must be consecutive from firstIndex on.
@@ -165,7 +163,6 @@ func decodeEntries(rows []byte, firstIndex uint64) (entries []*raftpb.Entry, err
 }
 
 // scanEntries visits the group's consecutive entries from firstIndex on, until visit returns false.
-// An entry's Data is valid only during the call.
 func scanEntries(source pebble.Reader, group GroupID, firstIndex uint64, visit func(*raftpb.Entry) bool) error {
 	reader := Reader{source: source, prefix: makeGroupKey(logKeyTag, group)}
 	index := firstIndex

@@ -80,7 +80,7 @@ func (g *Group) SetPlacement(placement Placement) { g.service.SetPlacement(g.id,
 // Propose replicates command and returns the result of applying it.
 // After an error other than ErrNotLeader the command may still be applied.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return g.proposeEntry(ctx, &raftpb.Entry{Data: bufferpool.Append(nil, command)})
+	return g.proposeEntry(ctx, newEntry(commandEntry, bufferpool.Append(nil, command)))
 }
 
 // ProposeWithRows is Propose with rows, which it consumes. If command is empty, the result is nil. MaxCommandSize
@@ -94,13 +94,13 @@ func (g *Group) ProposeWithRows(ctx context.Context, rows AttachedRows, command 
 	if rows.GetSize() == 0 {
 		return g.Propose(ctx, command)
 	}
-	return g.proposeEntry(ctx, &raftpb.Entry{Type: attachedEntryType.Enum(), Data: rows.encodeEntry(command)})
+	return g.proposeEntry(ctx, rows.encodeEntry(command))
 }
 
 // proposeEntry recycles entry.Data once Raft has copied it.
 func (g *Group) proposeEntry(ctx context.Context, entry *raftpb.Entry) (any, error) {
-	if len(entry.Data) == 0 || len(entry.Data) > MaxCommandSize {
-		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", len(entry.Data), MaxCommandSize)
+	if size := len(getPayload(entry)); size == 0 || size > MaxCommandSize {
+		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", size, MaxCommandSize)
 	}
 	size := getEntrySize(entry)
 	if err := g.proposalBudget.Acquire(ctx, size); err != nil {

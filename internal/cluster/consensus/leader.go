@@ -110,6 +110,7 @@ func (l *leadership) submitRequests() bool {
 	for offset, queued := range l.queuedProposals {
 		l.appendedReplies[nextIndex+uint64(offset)] = queued.reply
 		l.replica.service.metrics.proposedBytes.Add(float64(len(queued.entry.Data)))
+		// Raft's documentation does not promise that Step copies the entry. TestRaftCopiesAProposedEntry checks it.
 		bufferpool.Put(queued.entry.Data)
 	}
 	l.queuedProposals = nil

@@ -53,7 +53,7 @@ func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raf
 	err = scanEntries(group.service.store.database, group.id, truncated.Index+1, func(entry *raftpb.Entry) bool {
 		slot := log.appendSlot(entry)
 		slot.entry, slot.endOffset = nil, slot.endOffset+getDetachedSize(entry)
-		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() <= appliedIndex {
+		if getKind(entry) == membershipEntry && entry.GetIndex() <= appliedIndex {
 			applied = decodeMembershipEntry(entry)
 		}
 		return true
@@ -63,7 +63,7 @@ func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raf
 	return log, applied, err
 }
 
-func getEntrySize(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + entryOverhead }
+func getEntrySize(entry *raftpb.Entry) int64 { return int64(len(getPayload(entry))) + entryOverhead }
 
 func (l *raftLog) appendSlot(entry *raftpb.Entry) *logSlot {
 	endOffset := l.slots[len(l.slots)-1].endOffset + getEntrySize(entry)
@@ -96,7 +96,7 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 	}
 	for _, entry := range entries {
 		l.appendSlot(entry)
-		if entry.GetType() == raftpb.EntryConfChange {
+		if getKind(entry) == membershipEntry {
 			record.Proposed, record.ProposedIndex = decodeMembershipEntry(entry), entry.GetIndex()
 		}
 	}
@@ -168,7 +168,8 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	var entries []*raftpb.Entry
 	if low <= l.evictedIndex {
-		if entries = l.readEntries(low, min(last, l.evictedIndex)); !l.restoreRows(entries) {
+		entries = l.readEntries(low, min(last, l.evictedIndex))
+		if !l.restoreRows(entries) {
 			return nil, raft.ErrCompacted
 		}
 	}
@@ -180,7 +181,6 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 
 func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
 	checkLogRead(scanEntries(l.group.service.store.database, l.group.id, first, func(entry *raftpb.Entry) bool {
-		entry.Data = slices.Clone(entry.Data)
 		entries = append(entries, entry)
 		return entry.GetIndex() < last
 	}))
@@ -191,8 +191,9 @@ func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
 }
 
 // restoreRows reads the attached rows of entries. It returns false if a later command may have deleted one, so that
-// only a snapshot can replace the entry. An entry that is not applied can lack only rows that no command needs, and
-// gets withheldEntryType if one is damaged.
+// only a snapshot can replace the entry. Raft panics if it cannot read an entry that it does not know to be applied, so
+// such an entry becomes a withheldEntry instead, as does one with a damaged row. An entry that the state machine has
+// not applied can lack only rows that no command needs.
 func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 	g := l.group
 	defer g.rowFiles.pinFiles()()
@@ -204,11 +205,15 @@ func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 	}
 	for _, entry := range entries {
 		isWhole, err := attachValues(state, entry)
-		if errors.Is(err, errRowUnreadable) {
-			entry.Type, err = withheldEntryType.Enum(), nil
+		isDamaged := errors.Is(err, errRowUnreadable)
+		if !isDamaged {
+			checkLogRead(err)
 		}
-		if checkLogRead(err); !isWhole && entry.GetIndex() <= max(g.replica.appliedIndex, g.appliedIndex.Load()) {
+		if !isWhole && entry.GetIndex() <= g.replica.appliedIndex {
 			return false
+		}
+		if isDamaged || !isWhole && entry.GetIndex() <= g.appliedIndex.Load() {
+			entry.Data = newEntry(withheldEntry, entry.Data[:len(entry.Data)-1]).Data
 		}
 	}
 	return true

@@ -174,7 +174,7 @@ func (m membership) listChanges(next membership) (changes []raftpb.ConfChangeI) 
 
 func (m membership) encodeEntry() *raftpb.Entry {
 	data := encodeProto(nil, &raftpb.ConfChange{Context: codec.Encode(m)})
-	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}
+	return newEntry(membershipEntry, data)
 }
 
 func decodeMembershipEntry(entry *raftpb.Entry) membership {

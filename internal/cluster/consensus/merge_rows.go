@@ -168,8 +168,8 @@ func (m *replicaMerge) visitEntryRows(entries []byte, visit func(key, location [
 	var failure error
 	_, err := visitRows(entries, func(key, value []byte, _ int) {
 		entry, err := decodeEntry(key, value)
-		if entry.GetType() == attachedEntryType {
-			_, _, err = splitEntry(entry.Data, func(key, _ []byte) {
+		if err == nil && getKind(entry) == attachedEntry {
+			_, _, err = splitEntry(getPayload(entry), func(key, _ []byte) {
 				if location, err := m.group.getRowLocation(key); err == nil || errors.Is(err, errRowDeleted) {
 					visit(key, location, entry.GetIndex())
 				} else if failure == nil {

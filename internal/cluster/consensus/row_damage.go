@@ -23,10 +23,6 @@ const (
 	lostRowRetryDelay = time.Minute
 )
 
-// withheldEntryType replaces attachedEntryType in an entry that was read from the disk without a damaged row. Such an
-// entry can be applied, but is never stored or sent.
-const withheldEntryType raftpb.EntryType = 4
-
 // Damage counts a node's attached rows that are known to be unreadable.
 type Damage struct {
 	// PendingCount is for the rows that are being restored, and LostCount for those of which no member has a copy.
@@ -174,9 +170,9 @@ func (g *Group) repairRow(ctx context.Context, key []byte) {
 	}
 }
 
-// isWithheld reports whether message has an entry that lacks a damaged row. Raft repeats it after the repair.
+// isWithheld reports whether message has an entry that lacks a row. Raft repeats it later.
 func (r *replica) isWithheld(message *raftpb.Message) bool {
-	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool { return e.GetType() == withheldEntryType })
+	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool { return getKind(e) == withheldEntry })
 	if index < 0 {
 		return false
 	}

@@ -61,6 +61,7 @@ type Service struct {
 	queuedRepairBytes atomic.Int64
 	damageFound       notify.Signal
 	usesRowFiles      atomic.Bool
+	hasFormatVersion6 atomic.Bool
 	events            chan func()
 	// fencingEpoch counts the calls of discardReplica.
 	fencingEpoch atomic.Uint64

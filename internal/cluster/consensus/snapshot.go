@@ -273,10 +273,8 @@ func isTransferRejection(err error) bool {
 func (o *outgoingTransfer) sendMessage(
 	ctx context.Context, chunk *snapshotChunk, data []byte,
 ) (*deliveryResponse, error) {
-	message := encodeProto(nil, o.message)
-	request := &delivery{
-		Envelopes: []envelope{{Group: o.group.id, Size: uint32(len(message))}}, Chunk: chunk, SourceLast: o.sourceLast,
-		fencingEpoch: o.fencingEpoch,
-	}
+	request := &delivery{Chunk: chunk, SourceLast: o.sourceLast, fencingEpoch: o.fencingEpoch}
+	request.HasEntryKinds = o.group.service.hasFormatVersion6.Load()
+	message := request.appendMessage(nil, envelope{Group: o.group.id}, o.message)
 	return o.group.service.sendDelivery(ctx, bulkMethod, o.peer, o.address, request, message, data)
 }

@@ -131,6 +131,9 @@ func (n *Node) Start() {
 	instance.Service, err = consensus.New(instance.Config)
 	require.NoError(t, err)
 	instance.Service.EnableRowFiles()
+	if n.startCount%2 == 0 { // Every test with a restart thus covers both formats of the messages.
+		instance.Service.EnableFormatVersion6()
+	}
 	instance.lifetime, instance.cancel = lifetime, cancel
 	instance.tasks, instance.lifetime = errgroup.WithContext(instance.lifetime)
 	n.cluster.setup(instance)
