@@ -53,6 +53,13 @@ func (l *agentLoad) waitForAgents(agents ...*harness.Agent) {
 	})
 }
 
+func (l *agentLoad) requireNoClientError() {
+	l.t.Helper()
+	for _, summary := range l.GetSummary().Endpoints {
+		require.Empty(l.t, summary.LastError)
+	}
+}
+
 func TestTrafficThroughAgentsSurvivesFaultsOfNodesAndAgents(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{NodeCount: 4, IsCPUIntensive: true})
@@ -74,9 +81,7 @@ func TestTrafficThroughAgentsSurvivesFaultsOfNodesAndAgents(t *testing.T) {
 		node.WaitUntilReady()
 		load.waitForAgents(agents...)
 	}
-	for _, summary := range load.GetSummary().Endpoints {
-		require.Empty(t, summary.LastError, "a client has noticed the fault of a node")
-	}
+	load.requireNoClientError()
 
 	agents[0].Kill()
 	agents[1].Pause()
@@ -167,4 +172,30 @@ func TestSpoolLosesNothingThroughRepeatedKillsAndAStopOfTheCluster(t *testing.T)
 		t.Errorf("the acknowledged trace %s is not stored", traceID)
 	}
 	require.Greater(t, spooledCount, 100)
+}
+
+func TestTrafficThroughAgentsSurvivesAnUpgradeFromThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Executable: harness.PreviousRelease.BuildBinary(t), IsCPUIntensive: true})
+	// These nodes name no others.
+	var endpoints []string
+	for _, node := range cluster.Nodes {
+		endpoints = append(endpoints, "--endpoint="+node.OTLPGRPC)
+	}
+	load := startAgentLoad(t, cluster, func() []string { return slices.Clone(endpoints) })
+	paused := load.agents[0].FindPrimary(cluster)
+	paused.Pause()
+	load.waitForAgents(load.agents...)
+	paused.Resume()
+	paused.WaitUntilReady()
+	for _, node := range cluster.Nodes {
+		load.waitForAgents(load.agents...)
+		node.Stop()
+		node.Argv[0] = harness.GetBinary(t)
+		node.Start()
+		node.WaitUntilReady()
+	}
+	load.waitForAgents(load.agents...)
+	load.requireNoClientError()
+	load.VerifyHistory()
 }

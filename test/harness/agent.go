@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -109,7 +110,26 @@ func (n *Node) PostBody(body []byte, contentType string) Answer {
 	if err != nil {
 		return Answer{Body: err.Error()}
 	}
+	return ReadAnswer(response)
+}
+
+// ReadAnswer closes the body of response.
+func ReadAnswer(response *http.Response) Answer {
 	defer response.Body.Close()
 	content, _ := io.ReadAll(response.Body) // The status decides.
 	return Answer{response.StatusCode, response.Header, string(content)}
+}
+
+// FindPrimary returns the node of cluster to which the agent sends its requests.
+func (a *Agent) FindPrimary(cluster *Cluster) (primary *Node) {
+	a.t.Helper()
+	WaitUntil(a.t, func(context.Context) error {
+		for _, primary = range cluster.Nodes {
+			if a.GetMetric("connection", `role="primary"`, fmt.Sprintf("address=%q", primary.OTLPGRPC)) == 1 {
+				return nil
+			}
+		}
+		return errors.New("the agent has no primary connection")
+	})
+	return primary
 }

@@ -4,6 +4,7 @@ package interop
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,10 +46,16 @@ func TestTelemetrygen(t *testing.T) {
 func TestJavaScriptSDK(t *testing.T) {
 	t.Parallel()
 	runProgram(t, "js", nil, "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund")
-	for _, protocol := range []string{"grpc", "http/protobuf", "http/json"} {
-		t.Run(protocol, func(t *testing.T) {
+	for _, route := range []string{
+		"grpc", "http/protobuf", "http/json", "grpc+agent", "http/protobuf+agent", "http/json+agent",
+	} {
+		t.Run(route, func(t *testing.T) {
 			t.Parallel()
 			records := collectRecords(t, func(node *harness.Node) {
+				protocol, hasAgent := strings.CutSuffix(route, "+agent")
+				if hasAgent {
+					node = startAgentOf(t, node).Node
+				}
 				endpoint := node.OTLPHTTP
 				if protocol == "grpc" {
 					endpoint = node.OTLPGRPC

@@ -31,3 +31,22 @@ podAnnotations: {}
 nodeSelector: {}
 tolerations: []
 imagePullSecrets: []
+
+# A DaemonSet of `flowdedup agent`. The Service RELEASE-agent leads each pod to the agent on its own machine.
+agent:
+  enabled: false
+  # Required unless insecure is true: a Secret with the files of a client directory that has the right ingest.
+  credentialsSecret: ""
+  # A directory on every machine that user 65532 owns. It enables the spool, and needs the privileged security standard.
+  spoolHostPath: ""
+  # Keys of the configuration file, which are the flags of `flowdedup agent`.
+  config:
+    log-json: true
+  resources:
+    requests: {cpu: 20m, memory: 48Mi}
+    limits: {memory: 512Mi}
+  podAnnotations: {}
+  nodeSelector: {}
+  priorityClassName: ""
+  # A machine without an agent drops the spans of its pods, so the agent tolerates every taint.
+  tolerations: [{operator: Exists}]

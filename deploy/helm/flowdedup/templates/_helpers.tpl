@@ -11,3 +11,9 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- define "flowdedup.probeScheme" -}}
 {{ ternary "HTTP" "HTTPS" .Values.insecure }}
 {{- end }}
+
+{{/* The name differs from that of the nodes, so that their Services and disruption budget select no agent. */}}
+{{- define "flowdedup.agentLabels" -}}
+app.kubernetes.io/name: flowdedup-agent
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
