@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -78,6 +80,18 @@ func (c *agentCommand) isOwnAddress(endpoint string) bool {
 	return endpointPort == ownPort && (endpointHost == ownHost || isWildcard && net.ParseIP(endpointHost).IsLoopback())
 }
 
+// limitRuntime leaves the host to its applications. One processor passes about 500,000 spans/s, and at a host's usual
+// load it needs a quarter less CPU time than several, whose threads wake each other (journal/agent.md).
+func (c *agentCommand) limitRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(agentBaseMemory + 2*int64(c.RequestMemory))
+	}
+	bufferpool.SetLimit(int64(c.RequestMemory) / 8)
+}
+
 func (c *agentCommand) Run(ctx context.Context) error {
 	if len(c.listEndpoints()) == 0 {
 		return errors.New("--endpoint is empty")
@@ -89,8 +103,7 @@ func (c *agentCommand) Run(ctx context.Context) error {
 	defer logWriter.Flush(time.Second)
 	signal.Ignore(syscall.SIGPIPE)
 	syscall.Umask(0o077) // The spool has span content.
-	bufferpool.SetLimit(int64(c.RequestMemory) / 8)
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), agentBaseMemory+2*int64(c.RequestMemory)))
+	c.limitRuntime()
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return agent.Run(ctx, agent.Config{
