@@ -44,7 +44,7 @@ agent:
     log-json: true
   resources:
     requests: {cpu: 20m, memory: 48Mi}
-    limits: {memory: 512Mi}
+    limits: {memory: 1Gi}
   podAnnotations: {}
   nodeSelector: {}
   priorityClassName: ""

@@ -1,18 +1,15 @@
 package spool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
-	"flowdedup/internal/platform/host"
 )
 
 const (
@@ -40,34 +37,30 @@ func (s *Spool) Replay(ctx context.Context, deliver func(ctx context.Context, re
 	var replays sync.WaitGroup
 	defer replays.Wait()
 	memory := semaphore.NewWeighted(maxReplayBytes)
-	warnings := rate.Sometimes{Interval: time.Minute}
+	getWeight := func(size int64) int64 { return min(max(size, maxReplayBytes/maxReplayCount), maxReplayBytes) }
 	for {
 		taken, err := s.takeEntry(ctx)
-		if err != nil {
+		if err != nil || memory.Acquire(ctx, getWeight(taken.size)) != nil {
 			return
 		}
-		payload, size, err := s.readPayload(taken)
-		if errors.Is(err, fs.ErrNotExist) { // DropService has deleted it.
-			s.finishEntry(taken, Delivered)
-			continue
-		} else if err != nil {
-			warnings.Do(func() {
-				s.config.Logger.Error("cannot read a spooled request", "path", s.getPath(taken), "error", err)
-			})
-			s.unreadable.Inc()
-			s.finishEntry(taken, Failed)
+		payload, requestSize, err := s.readPayload(taken)
+		memory.Release(getWeight(taken.size))
+		if err != nil {
+			s.finishEntry(taken, s.classifyReadError(taken, err))
 			continue
 		}
-		weight := min(max(int64(size), maxReplayBytes/maxReplayCount), maxReplayBytes)
+		weight := getWeight(int64(requestSize))
 		if memory.Acquire(ctx, weight) != nil {
 			return
 		}
 		replays.Go(func() {
 			defer memory.Release(weight)
-			outcome := Failed
-			if request, err := s2.Decode(nil, payload); err == nil {
-				outcome = deliver(ctx, request)
+			request, err := s2.Decode(nil, payload)
+			if err != nil {
+				s.finishEntry(taken, s.classifyReadError(taken, err))
+				return
 			}
+			outcome := deliver(ctx, request)
 			if outcome == Delivered {
 				s.removeDeliveredFile(taken)
 			}
@@ -77,11 +70,27 @@ func (s *Spool) Replay(ctx context.Context, deliver func(ctx context.Context, re
 }
 
 func (s *Spool) readPayload(taken entry) (payload []byte, requestSize int, err error) {
-	data, err := host.ReadFile(s.config.Host.Disk, s.getPath(taken))
+	file, err := s.config.Host.Disk.Open(s.getPath(taken))
 	if err != nil {
 		return nil, 0, err
 	}
-	return verifyFile(data)
+	defer file.Close()
+	data := bytes.NewBuffer(make([]byte, 0, taken.size+bytes.MinRead))
+	if _, err := data.ReadFrom(file); err != nil {
+		return nil, 0, err
+	}
+	return verifyFile(data.Bytes())
+}
+
+func (s *Spool) classifyReadError(taken entry, err error) ReplayOutcome {
+	if errors.Is(err, fs.ErrNotExist) { // DropService has deleted the file.
+		return Delivered
+	}
+	s.unreadable.Inc()
+	s.readWarnings.Do(func() {
+		s.config.Logger.Error("cannot read a spooled request", "path", s.getPath(taken), "error", err)
+	})
+	return Failed
 }
 
 // removeDeliveredFile needs no sync, because a file that returns after a power loss only adds copies of its spans.

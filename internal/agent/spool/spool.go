@@ -10,11 +10,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"flowdedup/internal/agent/fairshare"
 	"flowdedup/internal/otlp"
@@ -51,6 +54,7 @@ type Spool struct {
 	entryCount   atomic.Int64
 
 	added, replayed, refused, unreadable prometheus.Counter
+	readWarnings                         rate.Sometimes
 
 	mutex sync.Mutex
 	// queues has an element for each service with a file, by the hash of its name.
@@ -79,7 +83,7 @@ func Open(config Config) (*Spool, error) {
 	}
 	s := &Spool{
 		config: config, lock: lock, space: fairshare.New(config.MaxSize, serviceShareFactor),
-		queues: map[uint64]*queue{}, hasReady: notify.NewSignal(),
+		queues: map[uint64]*queue{}, hasReady: notify.NewSignal(), readWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	if err := s.loadEntries(); err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -143,12 +147,12 @@ func (s *Spool) AddRequest(request []byte) error {
 func (s *Spool) divideRequest(request []byte) (parts []part) {
 	indexes := map[string]int{}
 	otlp.VisitResources(request, func(serviceName, field []byte) {
-		index, isKnown := indexes[string(serviceName)]
-		if !isKnown {
-			index, parts = len(parts), append(parts, part{service: string(serviceName)})
-			indexes[parts[index].service] = index
+		if index, isKnown := indexes[string(serviceName)]; isKnown {
+			parts[index].data = append(parts[index].data, field...)
+			return
 		}
-		parts[index].data = append(parts[index].data, field...)
+		indexes[string(serviceName)] = len(parts)
+		parts = append(parts, part{service: string(serviceName), data: slices.Clip(field)})
 	})
 	receivedAt := s.config.Host.Clock.GetWallTime()
 	for index := range parts {
