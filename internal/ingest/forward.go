@@ -59,6 +59,9 @@ func (e *export) prepareForwarding(batch *summary.Batch) (err error) {
 }
 
 func (e *export) forwardRequest() (Acknowledgement, error) {
+	if e.caller.IsAbandoned() {
+		return Acknowledgement{}, errAbandoned
+	}
 	request := ForwardedRequest{
 		Data: e.payload, Service: e.firstService, InvalidSpanCount: e.scanResult.RejectedSpans,
 		StartedAt: e.startedAt, Timeout: e.ticket.Timeout, IsAbandoned: e.caller.IsAbandoned,
