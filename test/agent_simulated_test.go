@@ -36,7 +36,9 @@ func startSimulatedAgent(t *testing.T, c *simcluster.Cluster, config agent.Confi
 	a := &simulatedAgent{t: t, machine: c.World.GetMachine("agent"), config: config}
 	a.client = &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) },
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return network.Dial(ctx, address)
+		},
 	}}
 	a.start()
 	t.Cleanup(func() { a.stop() })
@@ -67,6 +69,7 @@ func (a *simulatedAgent) postSpan(service string, number, size int) (harness.Ans
 	if err != nil {
 		return harness.Answer{Body: err.Error()}, time.Since(start)
 	}
+	defer response.Body.Close()
 	return harness.ReadAnswer(response), time.Since(start)
 }
 

@@ -110,12 +110,12 @@ func (n *Node) PostBody(body []byte, contentType string) Answer {
 	if err != nil {
 		return Answer{Body: err.Error()}
 	}
+	defer response.Body.Close()
 	return ReadAnswer(response)
 }
 
-// ReadAnswer closes the body of response.
+// ReadAnswer reads response to its end.
 func ReadAnswer(response *http.Response) Answer {
-	defer response.Body.Close()
 	content, _ := io.ReadAll(response.Body) // The status decides.
 	return Answer{response.StatusCode, response.Header, string(content)}
 }
