@@ -146,7 +146,6 @@ func (n *Node) followFormatVersion(ctx context.Context) (err error) {
 			err = notify.Wait(ctx, replaced)
 		} else if err = raiseDirectoryVersion(n.Host.Disk, n.Directory, state.FormatVersion); err == nil {
 			stored = state.FormatVersion
-			n.consensus.EnableRowFiles()
 			if state.AllowsFormat(model.FormatVersion6) {
 				n.consensus.EnableFormatVersion6()
 			}

@@ -56,19 +56,6 @@ func splitEntry(data []byte, visit func(key, value []byte)) (rows, command []byt
 	return data[:size], data[min(size+1, len(data)):], err
 }
 
-// EnableRowFiles makes the node keep attached rows in files. Until then they are keys of the state machine, as a build
-// of format version 3 expects.
-func (s *Service) EnableRowFiles() { s.usesRowFiles.Store(true) }
-
-// writeAttachedRows stores encoded rows for the state of generation. Only the log writer calls it.
-func (g *Group) writeAttachedRows(batch *Batch, generation uint32, rows []byte) {
-	if g.service.usesRowFiles.Load() {
-		batch.recordError(g.rowFiles.appendRows(batch, rows))
-	} else {
-		batch.setRows(makeMachinePrefix(g.id, generation), rows)
-	}
-}
-
 func (b *Batch) setRows(prefix, rows []byte) {
 	_, err := visitRows(rows, func(key, value []byte, _ int) { b.Set(append(prefix, key...), value) })
 	b.recordError(err)
@@ -122,12 +109,12 @@ func (g *Group) queueRowDeletion(upper []byte) {
 }
 
 // detachValues stores the attached rows of an entry's payload, and returns them with sizes in place of values.
-func (g *Group) detachValues(batch *Batch, generation uint32, data []byte) (keys AttachedRows, command []byte) {
+func (g *Group) detachValues(batch *Batch, data []byte) (keys AttachedRows, command []byte) {
 	rows, command, err := splitEntry(data, func(key, value []byte) {
 		keys.AddRow(key, binary.AppendUvarint(nil, uint64(len(value))))
 	})
 	batch.recordError(err)
-	g.writeAttachedRows(batch, generation, rows)
+	batch.recordError(g.rowFiles.appendRows(batch, rows))
 	return keys, command
 }
 

@@ -160,7 +160,7 @@ func (g *Group) forceSingleVoter(version uint64) {
 	}
 	g.restartReplica(record, func(batch *Batch) {
 		for _, entry := range entries {
-			g.writeEntry(batch, record.Generation, entry)
+			g.writeEntry(batch, entry)
 		}
 	})
 	g.replica.validation.isExempt = true

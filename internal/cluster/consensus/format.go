@@ -119,10 +119,10 @@ func decodeRowLocation(data []byte) (rowLocation, error) {
 	}, nil
 }
 
-func (g *Group) writeEntry(batch *Batch, generation uint32, entry *raftpb.Entry) {
+func (g *Group) writeEntry(batch *Batch, entry *raftpb.Entry) {
 	header, body := append(binary.BigEndian.AppendUint64(nil, entry.GetTerm()), byte(getKind(entry))), getPayload(entry)
 	if getKind(entry) == attachedEntry {
-		keys, command := g.detachValues(batch, generation, body)
+		keys, command := g.detachValues(batch, body)
 		header, body = append(append(header, keys.data...), 0), command
 		bufferpool.Put(keys.data)
 	}

@@ -34,7 +34,7 @@ func TestRestartRecoversAppliedMembership(t *testing.T) {
 		for offset, next := range []membership{applied, proposed} {
 			entry := next.encodeEntry()
 			entry.Term, entry.Index = new(uint64(1)), new(uint64(2+offset))
-			(&Group{id: MetadataGroup}).writeEntry(batch, 0, entry)
+			(&Group{id: MetadataGroup}).writeEntry(batch, entry)
 		}
 		batch.Set(makeAppliedKey(MetadataGroup, 0), codec.Encode(logPosition{Term: 1, Index: 2}))
 		batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{

@@ -36,9 +36,6 @@ func (g *Group) mergeQuarantines() {
 		if err != nil || addresses == nil {
 			return
 		}
-		if !g.isMergeSupported() {
-			continue
-		}
 		merge := g.planMerge(s.probeAllNodes(s.lifetime, g.id, addresses), desired)
 		if merge == nil {
 			continue
@@ -54,11 +51,6 @@ func (g *Group) mergeQuarantines() {
 			s.postEvent(func() { g.isMergePending = false })
 		}
 	}
-}
-
-// isMergeSupported is false while a state also has the attached rows of entries that are not applied.
-func (g *Group) isMergeSupported() bool {
-	return g.id == MetadataGroup || g.service.usesRowFiles.Load()
 }
 
 // listMergeAddresses returns the nodes that may have a replica, or nil if this node has no quarantined one.

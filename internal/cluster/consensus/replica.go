@@ -281,7 +281,7 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 	if len(entries) > 0 {
 		r.log.appendEntries(entries)
 	}
-	lastIndex, generation := r.log.getLastPosition().Index, record.Generation
+	lastIndex := r.log.getLastPosition().Index
 	for _, entry := range entries {
 		command, _ := getCommand(entry) // writeEntry reports the error.
 		r.service.queuedCommandBytes.Add(int64(len(command)) + entryOverhead)
@@ -291,7 +291,7 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 			deleteLog(batch, r.group.id)
 		}
 		for _, entry := range entries {
-			r.group.writeEntry(batch, generation, entry)
+			r.group.writeEntry(batch, entry)
 		}
 		deleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
 	}, r.trackWrite(func() {

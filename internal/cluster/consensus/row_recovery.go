@@ -96,7 +96,7 @@ func (g *Group) readLocalRow(key []byte) (value []byte, err error) {
 	defer g.rowFiles.pinFiles()()
 	location, err := g.getRowLocation(key)
 	if errors.Is(err, errRowDeleted) {
-		// A row that arrived before EnableRowFiles is a key of the state machine.
+		// A row of format version 3 is a key of the state machine.
 		if g.ReadLocal(func(reader *Reader) (err error) { value, err = reader.Get(key); return err }) == nil && value != nil {
 			return value, nil
 		}

@@ -179,7 +179,7 @@ func TestSalvageDescribesAReplicaWhoseOutdatedKeysAreDamaged(t *testing.T) {
 	for record.Commit = 2; ; record.Commit++ {
 		batch := &Batch{writes: s.database.NewBatch()}
 		batch.Set(makeGroupKey(recordKeyTag, group.id), codec.Encode(record))
-		group.writeEntry(batch, 0, &raftpb.Entry{Term: &record.Term, Index: &record.Commit})
+		group.writeEntry(batch, &raftpb.Entry{Term: &record.Term, Index: &record.Commit})
 		for index := range 20 { // These separate the batch counters from the damaged block.
 			batch.Set([]byte{'e', byte(index)}, make([]byte, 1000))
 		}

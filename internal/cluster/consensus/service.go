@@ -60,7 +60,6 @@ type Service struct {
 	// queuedRepairBytes is that of the recovered rows. damageFound signals a change of a Group.damage.
 	queuedRepairBytes atomic.Int64
 	damageFound       notify.Signal
-	usesRowFiles      atomic.Bool
 	hasFormatVersion6 atomic.Bool
 	events            chan func()
 	// fencingEpoch counts the calls of discardReplica.

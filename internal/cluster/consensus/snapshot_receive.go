@@ -41,7 +41,7 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 	generation := record.Generation + 1
 	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
 		if chunk.HasAttachedRows {
-			r.group.writeAttachedRows(batch, generation, chunk.rows)
+			batch.recordError(r.group.rowFiles.appendRows(batch, chunk.rows))
 		} else {
 			batch.setRows(makeStatePrefix(r.group.id, generation), chunk.rows)
 		}

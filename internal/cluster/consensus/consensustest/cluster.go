@@ -130,7 +130,6 @@ func (n *Node) Start() {
 	require.NoError(t, err)
 	instance.Service, err = consensus.New(instance.Config)
 	require.NoError(t, err)
-	instance.Service.EnableRowFiles()
 	if n.startCount%2 == 0 { // Every test with a restart thus covers both formats of the messages.
 		instance.Service.EnableFormatVersion6()
 	}
