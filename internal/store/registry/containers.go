@@ -85,14 +85,17 @@ func (s *Snapshot) readContainers(from key, state *metadata.State) (containers [
 	return containers, next
 }
 
-// readFirstContainers returns the containers of those of keys that are the first records of their shapes.
+// readFirstContainers returns the containers of keys, which are in a batch of first records. The index
+// may have a few of them already.
 func (s *Snapshot) readFirstContainers(keys []RecordKey) (containers []subset.Container) {
 	headers := s.GetHeaders(keys)
 	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
-		if record, header := keys[index], headers[index]; header.FirstSeen == record.Bucket {
-			lifetime := model.TimeRange{From: header.Representative.Start, To: record.Bucket.Add(s.machine.settings.Bucket)}
-			containers = appendContainer(containers, record.Fingerprint, lifetime, flow)
+		record, header := keys[index], headers[index]
+		lifetime := model.TimeRange{From: header.FirstSeen, To: record.Bucket.Add(s.machine.settings.Bucket)}
+		if header.FirstSeen == record.Bucket {
+			lifetime.From = header.Representative.Start
 		}
+		containers = appendContainer(containers, record.Fingerprint, lifetime, flow)
 		return true
 	})
 	return containers

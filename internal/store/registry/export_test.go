@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"context"
+
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
 )
@@ -43,6 +45,16 @@ func (s *Snapshot) CountUnlistedRows() (count int) {
 	return count
 }
 
+// CommitAround is Commit with a call of interrupt between its read of the flows and its last command.
+func (w *Writer) CommitAround(ctx context.Context, outcome Outcome, interrupt func()) error {
+	body, err := w.prepareUpdate(ctx, outcome)
+	if err != nil {
+		return err
+	}
+	interrupt()
+	return w.proposeRows(ctx, w.rows.current, body)
+}
+
 // FindFirstWhole returns the result of findFirstWhole for a stored flow, and the number of rows that it has read.
 func (s *Snapshot) FindFirstWhole(id model.Fingerprint, state *metadata.State) (firstWhole model.Time, rowCount int) {
 	flows := []Flow{{Fingerprint: id, FirstSeen: allBuckets}}
@@ -51,3 +63,6 @@ func (s *Snapshot) FindFirstWhole(id model.Fingerprint, state *metadata.State) (
 	firstWhole = s.findFirstWhole(&flows[0], state)
 	return firstWhole, s.rowCount
 }
+
+// GetIndexSize returns the bytes of the shape index.
+func (s *Shard) GetIndexSize() int { return s.getIndexVersion().size }

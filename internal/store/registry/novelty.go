@@ -81,6 +81,49 @@ func packFirstRecords(records []*Record) (members []byte) {
 	return members
 }
 
+// firstRecords is a result of packFirstRecords, and the ShardState.ExpiredBefore at which the writer has read the flows.
+type firstRecords struct {
+	_             struct{} `cbor:",toarray"`
+	Members       []byte
+	ExpiredBefore model.Time
+}
+
+// selectFirstRecords returns update.FirstRecords.
+func (s *Snapshot) selectFirstRecords(records []*Record) *firstRecords {
+	if !slices.ContainsFunc(records, func(record *Record) bool { return record.Novelty != NoNovelty }) {
+		return nil
+	}
+	return &firstRecords{Members: packFirstRecords(records), ExpiredBefore: s.State.ExpiredBefore}
+}
+
+// completeFirstRecords returns the first records of body, which is not applied yet. It adds those whose flows have
+// expired since the writer read them, because the shape index may have dropped these flows.
+func (m *machine) completeFirstRecords(body *update) []byte {
+	first := body.FirstRecords
+	if first == nil {
+		return nil
+	}
+	if first.ExpiredBefore == m.State.ExpiredBefore {
+		return first.Members
+	}
+	isFirst := map[RecordKey]bool{}
+	for _, member := range (&decoder{data: first.Members}).readMembers() {
+		isFirst[member.Record] = true
+	}
+	members := (&decoder{data: body.Representatives}).readMembers()
+	fingerprints := make([]model.Fingerprint, len(members))
+	for index, member := range members {
+		fingerprints[index] = member.Record.Fingerprint
+	}
+	var selected []Member
+	for index, lifetime := range m.getLifetimes(fingerprints) {
+		if lifetime.To == 0 || isFirst[members[index].Record] {
+			selected = append(selected, members[index])
+		}
+	}
+	return appendMembers(nil, selected)
+}
+
 // enqueueFirstRecords takes a result of packFirstRecords.
 func (m *machine) enqueueFirstRecords(members []byte) {
 	for chunk := range slices.Chunk(members, maxRowMembers*memberSize) {

@@ -18,8 +18,10 @@ import (
 // search reads the others from the disk.
 
 const (
-	// Building a chunk takes about 32 bytes for each token, so chunkBudgetDivisor keeps that within half of the budget.
-	chunkBudgetDivisor = 64
+	// A token takes at most 18 bytes of a chunk, and a container as much as containerWeight tokens. So a chunk has at most
+	// a seventh of the budget, and building it takes about twice that.
+	chunkBudgetDivisor = 128
+	containerWeight    = 4
 	maxChunkTokens     = 1 << 20
 )
 
@@ -112,7 +114,7 @@ func (x *indexer) getChunkLimit() int { return min(x.getBudget()/chunkBudgetDivi
 func (x *indexer) addContainers(containers []subset.Container) {
 	for _, container := range containers {
 		x.gate.YieldToRequests()
-		x.pending, x.pendingTokens = append(x.pending, container), x.pendingTokens+container.CountTokens()
+		x.pending, x.pendingTokens = append(x.pending, container), x.pendingTokens+container.CountTokens()+containerWeight
 		if x.pendingTokens >= x.getChunkLimit() {
 			x.flushContainers()
 		}
@@ -130,7 +132,7 @@ func (x *indexer) followShard(ctx context.Context) error {
 		return state.getStoredTo() > x.storedTo || state.ExpiredBefore > x.expiredBefore ||
 			state.UnjudgedFrom != 0 && state.NextTaskNumber > x.nextNumber
 	}
-	for {
+	for loadedSize := x.size; ; {
 		if err := x.shard.Read(x.applyChanges); err != nil {
 			return err
 		}
@@ -139,7 +141,7 @@ func (x *indexer) followShard(ctx context.Context) error {
 			return err
 		}
 		budget := x.getBudget()
-		if x.size > budget || x.uncovered != nil && x.size < budget/2 || x.shapes.IsMostlyExpired() {
+		if x.size > max(budget, loadedSize) || x.uncovered != nil && x.size < budget/2 || x.shapes.IsMostlyExpired() {
 			return nil
 		}
 	}

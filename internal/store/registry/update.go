@@ -52,8 +52,8 @@ type update struct {
 	Time     model.Time
 	// Representatives packs the members whose records the rows create, as appendMembers does.
 	Representatives []byte `cbor:",omitempty"`
-	// FirstRecords is the result of packFirstRecords for those records.
-	FirstRecords []byte `cbor:",omitempty"`
+	// FirstRecords is nil unless one of those records has a Novelty.
+	FirstRecords *firstRecords `cbor:",omitempty"`
 	// Created holds the totals of those records.
 	Created  []BucketSummary `cbor:",omitempty"`
 	Segments []segmentChange `cbor:",omitempty"`
@@ -96,6 +96,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	if body.FinishedPacks != nil && !m.finishPacks(body.FinishedPacks) {
 		return commandResult{Rejection: fmt.Sprintf("another writer of queue %d has started", body.FinishedPacks.Queue)}
 	}
+	m.enqueueFirstRecords(m.completeFirstRecords(&body))
 	m.putRows(rows)
 	m.extendVersion3Flows(body.ExtendedFlows)
 	for _, change := range body.Segments {
@@ -104,7 +105,6 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	if len(body.Representatives) > 0 {
 		m.putTask(Task{ID: body.Required[0].getNextID()}, body.Representatives)
 		m.appendAdditions(body.Representatives, body.Time)
-		m.enqueueFirstRecords(body.FirstRecords)
 	}
 	m.setExternalParents(append(m.takePendingParents(&body), body.ExternalParents...))
 	m.setPartialMarks(body.PartialRecords)

@@ -137,22 +137,29 @@ func (w *Writer) Flush(ctx context.Context) error {
 
 // Commit atomically creates the records and applies outcome. It fails if outcome.Links has an old version.
 func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
+	body, err := w.prepareUpdate(ctx, outcome)
+	if err != nil {
+		return err
+	}
+	return w.proposeRows(ctx, w.rows.current, body)
+}
+
+// prepareUpdate writes all but the last command, and returns the body of that one.
+func (w *Writer) prepareUpdate(ctx context.Context, outcome Outcome) (*update, error) {
 	w.traces.finishBlock()
 	w.shapes.finishBlock()
 	if err := w.Flush(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	body := &update{Time: w.shard.view.GetTime(), FinishedPacks: w.registered, Outcome: outcome}
 	if links := outcome.Links; links != nil {
 		links.PackNumber = w.traces.block.pack.number
 		w.selectWatchFormat(links)
 	}
-	if len(w.records) > 0 {
-		if err := w.shard.Read(func(snapshot *Snapshot) { w.addRecords(snapshot, body) }); err != nil {
-			return err
-		}
+	if len(w.records) == 0 {
+		return body, nil
 	}
-	return w.proposeRows(ctx, w.rows.current, body)
+	return body, w.shard.Read(func(snapshot *Snapshot) { w.addRecords(snapshot, body) })
 }
 
 func (w *Writer) addRecords(snapshot *Snapshot, body *update) {
@@ -171,7 +178,7 @@ func (w *Writer) addRecords(snapshot *Snapshot, body *update) {
 // addRecordSegments adds the segments of the records, which are in order of key, to the rows and to body.
 func (w *Writer) addRecordSegments(snapshot *Snapshot, body *update) {
 	flows := snapshot.buildFlowSegment(w.records, body.Claims, w.shard.view.GetState(), w.rows.addRow)
-	body.Segments, body.FirstRecords = append(body.Segments, flows), packFirstRecords(w.records)
+	body.Segments, body.FirstRecords = append(body.Segments, flows), snapshot.selectFirstRecords(w.records)
 	indexEntries := make([]indexEntry, 0, len(w.records))
 	var value []byte
 	for bucket, records := range groupByBucket(w.records, func(record *Record) model.Time { return record.Key.Bucket }) {

@@ -21,7 +21,7 @@ const (
 	candidateCount = 400_000
 	// searchSize is the number of candidates in one peer call.
 	searchSize = 2560
-	// chunkTokenCount is the limit on a chunk at a budget of 64 MiB or more.
+	// chunkTokenCount is the limit on a chunk at a budget of 128 MiB or more.
 	chunkTokenCount = 1 << 20
 )
 
