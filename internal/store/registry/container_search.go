@@ -18,7 +18,7 @@ var findContainersMethod = newReadMethod[containerQuery, containerPage]("registr
 // containerQuery is answered once the shard has every record that opened at or before NewestStart.
 type containerQuery struct {
 	NewestStart model.Time
-	Candidates  []subset.Candidate `cbor:",omitempty"`
+	Candidates  subset.CandidateList `cbor:",omitempty"`
 	// From is empty to search the shape index, or the Next of the previous page.
 	From []byte `cbor:",omitempty"`
 }
@@ -27,8 +27,8 @@ type containerPage struct {
 	// StoredTo is the window start before which the shard has every record.
 	StoredTo model.Time
 	// Matches is for a prefix of the candidates.
-	Matches []subset.Match `cbor:",omitempty"`
-	Next    []byte         `cbor:",omitempty"`
+	Matches subset.MatchList `cbor:",omitempty"`
+	Next    []byte           `cbor:",omitempty"`
 }
 
 // WaitForRecords waits until shard has every record that opened at or before start. It returns the window start before

@@ -134,7 +134,7 @@ func (c *chunk) appendContainers(containers []Container) []Container {
 
 // getMemorySize returns the bytes of c's arrays.
 func (c *chunk) getMemorySize() int {
-	const rankSize = int(unsafe.Sizeof(header{}) + unsafe.Sizeof(model.TimeRange{}) + tokenSize)
-	return len(c.headers)*rankSize + len(c.tokens)*tokenSize + 4*(len(c.offsets)+len(c.directory)) +
+	const rankSize = int(unsafe.Sizeof(header{}) + unsafe.Sizeof(model.TimeRange{}) + wordSize)
+	return len(c.headers)*rankSize + len(c.tokens)*wordSize + 4*(len(c.offsets)+len(c.directory)) +
 		2*(len(c.postings)+len(c.truncated))
 }

@@ -70,27 +70,26 @@ func listTokens(flow *shape.Shape, isIncluded func(index, occurrence int) bool) 
 
 // root is what the rule compares of two shapes' roots.
 type root struct {
-	_    struct{} `cbor:",toarray"`
-	Band time.Duration
-	// Label is a hash of the root's label.
-	Label uint32
-	Kind  shape.RootKind
+	band time.Duration
+	// label is a hash of the root's label.
+	label uint32
+	kind  shape.RootKind
 }
 
 func describeRoot(flow *shape.Shape) root {
-	return root{Band: flow.DurationThreshold, Label: uint32(hashLabel(flow.GetRoot()) >> 32), Kind: flow.GetRootKind()}
+	return root{band: flow.DurationThreshold, label: uint32(hashLabel(flow.GetRoot()) >> 32), kind: flow.GetRootKind()}
 }
 
 // mayRemainOf reports whether a trace with the root whole can have r after losing spans.
 func (r root) mayRemainOf(whole root) bool {
 	switch {
-	case r.Kind == shape.NoRoot || whole.Kind == shape.NoRoot:
+	case r.kind == shape.NoRoot || whole.kind == shape.NoRoot:
 		return true
-	case whole.Kind == shape.SharedRoot:
+	case whole.kind == shape.SharedRoot:
 		// The trace may have lost the longest span of its root.
-		return r.Band <= whole.Band
+		return r.band <= whole.band
 	}
-	return r.Band == whole.Band && (r.Label == whole.Label || r.Kind == shape.SharedRoot)
+	return r.band == whole.band && (r.label == whole.label || r.kind == shape.SharedRoot)
 }
 
 // header is a Container without its tokens and its lifetime.
@@ -123,7 +122,7 @@ func NewContainer(fingerprint model.Fingerprint, lifetime model.TimeRange, flow 
 	if container.isTruncated {
 		container.tokens = append(container.tokens, listServiceTokens(flow)...)
 	}
-	return container, container.root.Kind != shape.SeveralRoots
+	return container, container.root.kind != shape.SeveralRoots
 }
 
 // listServiceTokens returns the distinct omission and presence tokens of a truncated shape.
@@ -150,44 +149,42 @@ func listServiceTokens(flow *shape.Shape) (tokens []uint64) {
 // CountTokens returns a measure of the memory and the time that adding c to an Index takes.
 func (c *Container) CountTokens() int { return len(c.tokens) }
 
-// Candidate is the first record of a flow. It is encoded with CBOR.
+// Candidate is the first record of a flow.
 type Candidate struct {
-	_           struct{} `cbor:",toarray"`
 	Fingerprint model.Fingerprint
 	Start       model.Time
-	Root        root
-	// MinSize is the lowest size of a container.
-	MinSize int32
-	Tokens  tokenList
-	// OmittedServices has the results of hashService for a truncated shape.
-	OmittedServices tokenList
+	root        root
+	// minSize is the lowest size of a container.
+	minSize int32
+	Tokens  []uint64
+	// omittedServices has the results of hashService for a truncated shape.
+	omittedServices []uint64
 }
 
 // NewCandidate returns the candidate for a record that opened at start. mergesSiblings is true under
 // model.IdentityRules.MaxSiblingCount: merged siblings differ once some have lost spans, so a torn trace can then have
 // a label more often than its whole flow.
 func NewCandidate(fingerprint model.Fingerprint, start model.Time, flow *shape.Shape, mergesSiblings bool) Candidate {
-	candidate := Candidate{Fingerprint: fingerprint, Start: start, Root: describeRoot(flow)}
+	candidate := Candidate{Fingerprint: fingerprint, Start: start, root: describeRoot(flow)}
 	candidate.Tokens = listTokens(flow, func(index, occurrence int) bool {
 		return !flow.IsIgnoredOrphan(index) && (occurrence == 0 || !mergesSiblings)
 	})
-	candidate.MinSize = int32(len(candidate.Tokens))
+	candidate.minSize = int32(len(candidate.Tokens))
 	if !mergesSiblings {
-		candidate.MinSize += int32(flow.SpanCount-flow.IgnoredCount-len(flow.Nodes)) + 1
+		candidate.minSize += int32(flow.SpanCount-flow.IgnoredCount-len(flow.Nodes)) + 1
 	}
 	if len(candidate.Tokens) == 0 {
 		candidate.Tokens = append(candidate.Tokens, universalToken)
 	}
 	services, _ := flow.ListOmittedServices()
 	for _, service := range services {
-		candidate.OmittedServices = append(candidate.OmittedServices, hashService(service))
+		candidate.omittedServices = append(candidate.omittedServices, hashService(service))
 	}
 	return candidate
 }
 
 // Match is a container of a candidate. The zero value stands for none.
 type Match struct {
-	_           struct{} `cbor:",toarray"`
 	Fingerprint model.Fingerprint
 	Size        int32
 	// End is the end of a bucket that has a record of Fingerprint.

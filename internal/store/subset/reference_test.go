@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -166,12 +167,22 @@ func TestTornTraceOfAKnownFlowIsASubset(t *testing.T) {
 	require.Greater(t, checkedCount, 5000)
 }
 
-func TestCandidateSurvivesItsEncoding(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, source := range generateRecords(t, random, generateRules(random)) {
-		expected := subset.NewCandidate(source.Fingerprint, source.start, source.stored, false)
-		var actual subset.Candidate
-		require.NoError(t, codec.Decode(codec.Encode(expected), &actual))
-		require.Equal(t, expected, actual)
+func TestListsSurviveTheirEncodings(t *testing.T) {
+	type message struct {
+		Candidates subset.CandidateList
+		Matches    subset.MatchList
 	}
+	var expected, actual message
+	random := rand.New(rand.NewPCG(1, 2))
+	records := generateRecords(t, random, &model.IdentityRules{DurationThresholds: []time.Duration{2 * time.Second}})
+	for _, r := range records {
+		expected.Candidates = append(expected.Candidates, subset.NewCandidate(r.Fingerprint, r.start, r.stored, false))
+	}
+	expected.Matches = addRecords(subset.Index{}, 100, 0, records...).FindMatches(expected.Candidates, skipYield)
+	require.NoError(t, codec.Decode(codec.Encode(expected), &actual))
+	require.Equal(t, expected, actual)
+
+	data, err := expected.Candidates.MarshalBinary()
+	require.NoError(t, err)
+	require.Error(t, actual.Candidates.UnmarshalBinary(data[:len(data)-8]))
 }

@@ -32,13 +32,13 @@ func (s *chunkSearch) selectBySize(ranks []uint16) []uint16 {
 	if s.best.IsFound() {
 		ranks = ranks[:countBelow(s.best.Size+1)]
 	}
-	return ranks[countBelow(s.candidate.MinSize):]
+	return ranks[countBelow(s.candidate.minSize):]
 }
 
 // isEligible applies the parts of the rule that concern no token.
 func (s *chunkSearch) isEligible(rank uint16) bool {
 	container := &s.headers[rank]
-	return s.candidate.Root.mayRemainOf(container.root) && s.lifetimes[rank].From <= s.candidate.Start &&
+	return s.candidate.root.mayRemainOf(container.root) && s.lifetimes[rank].From <= s.candidate.Start &&
 		container.fingerprint != s.candidate.Fingerprint
 }
 
@@ -90,5 +90,5 @@ func (s *chunkSearch) isInTruncated(rank uint16) bool {
 	}
 	return hasToken(anyOmissionToken) ||
 		!slices.ContainsFunc(s.candidate.Tokens, lacksLabel) &&
-			!slices.ContainsFunc(s.candidate.OmittedServices, lacksService)
+			!slices.ContainsFunc(s.candidate.omittedServices, lacksService)
 }

@@ -1,0 +1,126 @@
+package subset
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/shape"
+)
+
+// Every shard receives every candidate, and CBOR's reflection would cost more than the search. So both lists are
+// sequences of little-endian words.
+
+const wordSize = 8
+
+var errMalformed = errors.New("list of candidates or matches is truncated")
+
+func appendWords(data []byte, words ...uint64) []byte {
+	for _, word := range words {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	return data
+}
+
+// wordReader returns zeros after the end of its words.
+type wordReader struct {
+	words []uint64
+	err   error
+}
+
+func newWordReader(data []byte) *wordReader {
+	r := &wordReader{words: make([]uint64, len(data)/wordSize)}
+	for index := range r.words {
+		r.words[index] = binary.LittleEndian.Uint64(data[index*wordSize:])
+	}
+	if len(data)%wordSize != 0 {
+		r.err = errMalformed
+	}
+	return r
+}
+
+// readWords returns nil if count is zero.
+func (r *wordReader) readWords(count uint64) (words []uint64) {
+	if count > uint64(len(r.words)) {
+		r.words, r.err = nil, errMalformed
+	} else if count > 0 {
+		words, r.words = slices.Clip(r.words[:count]), r.words[count:]
+	}
+	return words
+}
+
+func (r *wordReader) readWord() uint64 {
+	if words := r.readWords(1); words != nil {
+		return words[0]
+	}
+	return 0
+}
+
+func (r *wordReader) readFingerprint() (fingerprint model.Fingerprint) {
+	appendWords(fingerprint[:0], r.readWord(), r.readWord())
+	return fingerprint
+}
+
+// CandidateList has a packed encoding.
+type CandidateList []Candidate
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l CandidateList) MarshalBinary() ([]byte, error) {
+	const fixedWordCount = 7
+	wordCount := 0
+	for index := range l {
+		wordCount += fixedWordCount + len(l[index].Tokens) + len(l[index].omittedServices)
+	}
+	data := make([]byte, 0, wordCount*wordSize)
+	for index := range l {
+		c := &l[index]
+		data = appendWords(append(data, c.Fingerprint[:]...), uint64(c.Start), uint64(c.root.band),
+			uint64(c.root.label)<<32|uint64(c.root.kind), uint64(c.minSize),
+			uint64(len(c.Tokens))<<32|uint64(len(c.omittedServices)))
+		data = appendWords(appendWords(data, c.Tokens...), c.omittedServices...)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *CandidateList) UnmarshalBinary(data []byte) error {
+	r := newWordReader(data)
+	for *l = nil; len(r.words) > 0; {
+		c := Candidate{Fingerprint: r.readFingerprint(), Start: model.Time(r.readWord())}
+		band, labelAndKind, minSize, lengths := r.readWord(), r.readWord(), r.readWord(), r.readWord()
+		c.root = root{band: time.Duration(band), label: uint32(labelAndKind >> 32), kind: shape.RootKind(labelAndKind)}
+		c.minSize, c.Tokens, c.omittedServices = int32(minSize), r.readWords(lengths>>32), r.readWords(lengths&(1<<32-1))
+		*l = append(*l, c)
+	}
+	return r.err
+}
+
+// MatchList has a packed encoding, in which the zero Match takes one word.
+type MatchList []Match
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l MatchList) MarshalBinary() ([]byte, error) {
+	data := make([]byte, 0, len(l)*wordSize)
+	for _, match := range l {
+		data = appendWords(data, uint64(match.End))
+		if match.IsFound() {
+			data = appendWords(append(data, match.Fingerprint[:]...), uint64(match.Size))
+		}
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *MatchList) UnmarshalBinary(data []byte) error {
+	r := newWordReader(data)
+	for *l = make(MatchList, 0, len(r.words)); len(r.words) > 0; {
+		match := Match{End: model.Time(r.readWord())}
+		if match.IsFound() {
+			match.Fingerprint, match.Size = r.readFingerprint(), int32(r.readWord())
+		}
+		*l = append(*l, match)
+	}
+	return r.err
+}
