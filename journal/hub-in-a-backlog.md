@@ -1,6 +1,6 @@
 # A hub delays the earlier buckets of a backlog
 
-This bug is open.
+This bug is open for a hub that is already stored. See "Later".
 
 **Found by** a developer, with simulation seed 52009738 on 2c24cde. Three buckets were not sealed 121 to 127 s after their end.
 
@@ -20,3 +20,8 @@ A fix needs fewer round trips, or concurrent traversals in one shard.
 
 **Test.** `TestHubDelaysNoEarlierBucketOfItsBacklog` is an expected failure. With 4 s for each call, a bucket without links misses its deadline if the next
 bucket's hub has 30,000 sources, and meets it with 100. With 1 s for each call it meets the deadline too.
+
+**Later.** The step is still unlimited, but a batch of claims and a traversal now take the representatives of one bucket only. That test passes. The shards
+then traverse a hub once for each bucket of the backlog, which the lookup cache shares up to its size. The tasks for a stored hub's new sources still have the start of
+the whole step as their anchor, so `TestStoredHubDelaysNoBucketBeforeItsSources` is an expected failure. A step for each bucket would fix it, but a long step is
+what lets a shard catch up, as the table shows.

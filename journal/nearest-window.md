@@ -29,3 +29,5 @@ The link cursor moves in steps of 20 s, and the wait ends at its first stop from
 **Fix.** No full one is possible. An extra member does less harm than a missing or a late one, so the wait is unchanged.
 
 **Cost.** None.
+
+**Later.** [The definition changed](adjacent-windows.md), and the wait is gone.
