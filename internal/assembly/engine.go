@@ -198,7 +198,7 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 	e.linkTargets.recordArrival(key, arrival, work)
 	source := run.GetLinkedTraceID()
 	work.payload = append(work.payload[:0], source[:]...)
-	// The link outlives the table's entry for that window, which decides whether a later one is nearer.
+	// The link outlives the table's entry for that window. Only writeNearestStart reads its age.
 	start := e.traces.findStart(key, arrival)
 	if arrival.Sub(start) < getTraceGap(e.settings) && start >= e.getClassifiedFrom() {
 		work.payload = binary.AppendUvarint(work.payload, uint64(arrival-start))
