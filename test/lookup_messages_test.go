@@ -50,7 +50,8 @@ func TestTagFilterMatchesTextAndRejectsOtherKeys(t *testing.T) {
 		assert.Equal(t, 2, countFlows(t, c, bucket, "tag", "error.type=503"))
 
 		for _, route := range []string{"/flows", "/representatives", "/traces"} {
-			statusCode, body := requestPath(t, c, "/api/v1/buckets/"+api.FormatTime(bucket.Start)+route, "tag", "merchant.id=m_0")
+			path := "/api/v1/buckets/" + api.FormatTime(bucket.Start) + route
+			statusCode, body := requestPath(t, c, path, "tag", "merchant.id=m_0")
 			assert.Equal(t, http.StatusBadRequest, statusCode)
 			assert.Regexp(t, `merchant\.id.* is not a tag key .*error\.type`, body)
 		}

@@ -27,8 +27,8 @@ func TestCommandsListSubsetsAndIncompleteShapes(t *testing.T) {
 		return cluster.WaitUntilSealed(cluster.Nodes[0].SendSpans(slices.Concat(traces...)...))
 	}
 	buildCheckout := func(number int) []harness.Span { return buildFan(number, "checkout", "charge", "fraud", "fraud") }
-	charge, failedCharge := harness.Span{Service: "charges", Name: "create"}, harness.Span{Service: "charges", Name: "create"}
-	failedCharge.IsError = true
+	charge := harness.Span{Service: "charges", Name: "create"}
+	failedCharge := harness.Span{Service: "charges", Name: "create", IsError: true}
 	storeBucket(buildCheckout(1), buildProxiedCall(2, "pay", charge))
 	first := storeBucket(buildCheckout(3), buildFan(4, "checkout", "charge"), buildFan(5, "checkout", "charge"),
 		buildProxiedCall(6, "pay", charge), buildProxiedCall(7, "pay", failedCharge))
@@ -47,7 +47,8 @@ func TestCommandsListSubsetsAndIncompleteShapes(t *testing.T) {
 	assert.Regexp(t, `gateway +pay +"create" in charges \(otel.status_code=ERROR\)\nOther .* left out: 1`, table)
 
 	filtered := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from, "--service", "service")
-	assert.Equal(t, []int{1, 0, 0}, []int{filtered.SubsetCount, filtered.NewIncompleteCount, filtered.OtherIncompleteCount})
+	assert.Equal(t, []int{1, 0, 0},
+		[]int{filtered.SubsetCount, filtered.NewIncompleteCount, filtered.OtherIncompleteCount})
 	assert.Regexp(t, `(?s) 1 shown.*`+subset.Fingerprint.String()+`.* subset-of-`+subset.SubsetOf.String()[:8],
 		runInspection(t, cluster, "flows", "--bucket", from, "--subset"))
 	assert.Contains(t, runInspection(t, cluster, "history", subset.Fingerprint.String()), subset.SubsetOf.String())

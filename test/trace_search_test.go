@@ -46,8 +46,8 @@ func TestJaegerSearchFindsEachStoredTraceByEachOfItsTags(t *testing.T) {
 			spans = append(spans, harness.Span{Trace: id(number), Name: "publish", Attributes: map[string]any{"order": number}})
 		}
 		for number := 7; number <= 9; number++ {
-			spans = append(spans,
-				harness.Span{Trace: id(number), Name: fmt.Sprint("consume ", number), Links: []model.TraceID{id(number - 3), id(4)}})
+			links := []model.TraceID{id(number - 3), id(4)}
+			spans = append(spans, harness.Span{Trace: id(number), Name: fmt.Sprint("consume ", number), Links: links})
 		}
 		storeSpans(t, c, spans...)
 
@@ -77,7 +77,7 @@ func TestJaegerSearchSelectsLinkedTracesByTheirOwnWindow(t *testing.T) {
 		bucket := storeSpans(t, c, spans...)
 		start, end := fmt.Sprint(bucket.Start.UnixMicro()), fmt.Sprint(bucket.End.UnixMicro())
 
-		assert.Equal(t, linkedCount, len(searchTraceIDs(t, c, "start", start, "end", end, "limit", "10000")))
+		assert.Len(t, searchTraceIDs(t, c, "start", start, "end", end, "limit", "10000"), linkedCount)
 		assert.Equal(t, []string{id(1).String()}, searchTraceIDs(t, c, "end", fmt.Sprint(bucket.Start.UnixMicro()-1)))
 		assert.Empty(t, searchTraceIDs(t, c, "start", end))
 	})

@@ -84,7 +84,8 @@ func (r *reader) readSubsetOf(ctx context.Context, flow *registry.Flow) (*model.
 
 // setMissingSpans compares subset with the record at superset. It sets nothing if one is too large for one shape.
 func (r *reader) setMissingSpans(ctx context.Context, subset *api.SubsetFlow, superset registry.RecordKey) error {
-	records, err := r.lookUpRecords(ctx, []registry.RecordKey{superset, getRecordKey(&subset.Flow)}, registry.WithoutCounts)
+	keys := []registry.RecordKey{superset, getRecordKey(&subset.Flow)}
+	records, err := r.lookUpRecords(ctx, keys, registry.WithoutCounts)
 	if err != nil {
 		return err
 	}

@@ -149,9 +149,9 @@ func (c *durationCollector) compareBatch(
 	return nil
 }
 
-// collectDurations adds the records of the bucket at bucketIndex that match labels. If hasBands, their key is the hash of
-// their structure or their alias, and otherwise a part of their fingerprint. It returns the records that lack an alias
-// although they need one.
+// collectDurations adds the records of the bucket at bucketIndex that match labels. If hasBands, their key is the hash
+// of their structure or their alias, and otherwise a part of their fingerprint. It returns the records that lack an
+// alias although they need one.
 func (r *reader) collectDurations(
 	ctx context.Context, collector *durationCollector, labels *shape.Filter, aliases bandAliases, bucketIndex int,
 	hasBands bool,

@@ -5,7 +5,8 @@ import { listNumbers, sendSpans, waitUntilSealed } from "./cluster.js";
 import { getCard, openRoute, openTab, runOnPage, waitForView } from "./page.js";
 
 const buildCheckout = (trace, hasFraudCheck) => [
-  { trace, service: "shop", name: "checkout", duration: 40 }, { trace, id: 2, parent: 1, service: "bank", name: "charge" },
+  { trace, service: "shop", name: "checkout", duration: 40 },
+  { trace, id: 2, parent: 1, service: "bank", name: "charge" },
   ...(hasFraudCheck ? [{ trace, id: 3, parent: 1, service: "risk", name: "fraud check" }] : []),
 ];
 /** A proxy between the two spans exports none. */

@@ -13,7 +13,7 @@ const refreshSeconds = 3;
 /** Each limited service has a notice, and many would displace the view. */
 const maxNoticeCount = 3;
 
-/** @type {string[]} The API addresses of the other nodes in the last status. */
+/** @type {string[]} The API addresses of the other nodes that were not down in the last status. */
 let otherAddresses = [];
 
 /** @param {string} colorClass @param {Problem} problem */
@@ -22,7 +22,8 @@ const describeProblem = (colorClass, { description, remedy = "" }) =>
 
 /** @param {Status} status */
 function describeStatus(status) {
-  otherAddresses = status.nodes.filter(({ id }) => id !== status.node).map((node) => node.api_address);
+  otherAddresses = status.nodes.filter(({ id, state }) => id !== status.node && state !== "down")
+    .map((node) => node.api_address);
   const colorClass = { ok: "good", degraded: "warning", delayed: "bad", unavailable: "bad" }[status.health];
   return createElement("div",
     createElement("p", createBadge(colorClass, status.health.toUpperCase()), " ",

@@ -5,7 +5,9 @@ import { chartBucketCount, createBucketChart, createHistogramChart } from "../ch
 import { createCard, createFlowBadges, createLateWarning, createTraceLink, formatFlowRoute } from "../components.js";
 import { renderDifference } from "../difference.js";
 import { createElement } from "../dom.js";
-import { formatCount, formatFirstSeen, formatPercentile, formatQuantity, formatSeconds, formatTime } from "../format.js";
+import {
+  formatCount, formatFirstSeen, formatPercentile, formatQuantity, formatSeconds, formatTime,
+} from "../format.js";
 import { createLinkedTraceCard } from "../links.js";
 import { createIncrementalList } from "../lists.js";
 import { renderAsynchronously } from "../loading.js";

@@ -77,14 +77,16 @@ async function renderNewFlows() {
     changes.subset_count > 0 &&
       [createElement("h3", "Subsets of earlier flows"), createTable(changes.subsets, "", subsetColumns)],
     changes.new_incomplete_count > 0 && [
-      createElement("h3", "Incomplete shapes with new spans"), createTable(changes.new_incomplete, "", incompleteColumns),
+      createElement("h3", "Incomplete shapes with new spans"),
+      createTable(changes.new_incomplete, "", incompleteColumns),
     ],
     createUnjudgedNote(changes),
     createElement("p.muted", describeOtherIncomplete(changes),
       !changes.final && " Counts grow until their bucket is sealed."),
     createElement("p", createLink(formatRoute("changes", { from }),
-      `All changes (${formatQuantity(changes.new_count, "new flow")}, ${formatQuantity(changes.subset_count, "subset")}, `,
-      `${formatCount(changes.new_incomplete_count)} incomplete), with causes and shifts in duration`)));
+      `All changes (${formatQuantity(changes.new_count, "new flow")}, `,
+      `${formatQuantity(changes.subset_count, "subset")}, ${formatCount(changes.new_incomplete_count)} incomplete), `,
+      "with causes and shifts in duration")));
 }
 
 async function renderNodes() {

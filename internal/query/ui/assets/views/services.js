@@ -18,8 +18,8 @@ const refreshSeconds = 5;
 const describeLimit = ({ limited, remedy, mode, spans_per_second: rate }) => [
   limited && createBadge("bad", "limited"),
   rate === undefined ? mode : `${formatCount(rate)} spans/s`,
-  limited &&
-    createElement("div.wrapped.small", `Reason: ${limited}. `, createElement("span.muted", renderMessage(remedy ?? ""))),
+  limited && createElement("div.wrapped.small", `Reason: ${limited}. `,
+    createElement("span.muted", renderMessage(remedy ?? ""))),
 ];
 
 /** @type {Column<Service>[]} */
