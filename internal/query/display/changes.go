@@ -69,7 +69,7 @@ func (p *Printer) printSubsets(changes *api.Changes) {
 		}
 		p.PrintRow(flow.Fingerprint, formatFirstSeen(flow.FirstSeen, flow.FirstArrival), flow.TraceCount,
 			shortenFingerprint(flow.SubsetOf), flow.SupersetTraceCount, note,
-			shortenText(flow.RootService), shortenText(flow.RootName), formatSpanLabels(flow.MissingSpans))
+			shortenText(flow.RootService), shortenText(flow.RootName), formatSpanLabels(flow.MissingSpans, false))
 	}
 	if changes.UnjudgedCount > 0 {
 		p.Printf("Further flows that are not yet judged to be new or subsets: %d", changes.UnjudgedCount)
@@ -85,7 +85,7 @@ func (p *Printer) printIncompleteShapes(changes *api.Changes) {
 	for _, flow := range changes.NewIncomplete {
 		p.PrintRow(flow.Fingerprint, formatFirstSeen(flow.FirstSeen, flow.FirstArrival), api.FormatTime(flow.Bucket),
 			flow.OccurrenceCount, flow.ErrorCount,
-			shortenText(flow.RootService), shortenText(flow.RootName), formatSpanLabels(flow.NewSpans))
+			shortenText(flow.RootService), shortenText(flow.RootName), formatSpanLabels(flow.NewSpans, true))
 	}
 	hint := ""
 	if changes.OtherIncompleteCount > 0 {
@@ -95,12 +95,12 @@ func (p *Printer) printIncompleteShapes(changes *api.Changes) {
 }
 
 // formatSpanLabels describes the first three of labels.
-func formatSpanLabels(labels []api.SpanLabel) string {
+func formatSpanLabels(labels []api.SpanLabel, includesTags bool) string {
 	const maxCount = 3
 	var texts []string
 	for _, label := range labels[:min(len(labels), maxCount)] {
 		text := fmt.Sprintf("%q in %s", shortenText(label.Name), shortenText(label.Service))
-		if len(label.Tags) > 0 {
+		if includesTags && len(label.Tags) > 0 {
 			text += " (" + shortenText(strings.Join(label.Tags, " ")) + ")"
 		}
 		if label.Count > 1 {

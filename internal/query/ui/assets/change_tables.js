@@ -22,7 +22,7 @@ function describeLabels(prefix, labels) {
 
 /** @type {Column<SubsetFlow>[]} */
 export const subsetColumns = [
-  createRootColumn((flow) => describeLabels("lacks", flow.missing_spans)),
+  createRootColumn((flow) => describeLabels("lacks", flow.missing_spans.map((span) => ({ ...span, tags: [] })))),
   { title: "Fingerprint", render: (flow) => createElement("code.muted", flow.fingerprint.slice(0, 8)) },
   { title: "Traces in range", isNumber: true, render: (flow) => formatCount(flow.trace_count) },
   {
