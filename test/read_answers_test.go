@@ -157,7 +157,7 @@ func TestExpiredTraceIsNotExplainedAsPending(t *testing.T) {
 	})
 }
 
-func TestExplanationCoversWaitingLinksAndFurtherGroups(t *testing.T) {
+func TestLinkedTraceIsNeverExplainedAsARepeatAndFurtherGroupsAreNoted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := simcluster.New(t, model.Settings{Window: 2 * time.Second, Bucket: time.Hour, Lookback: 10 * time.Second})
@@ -173,13 +173,16 @@ func TestExplanationCoversWaitingLinksAndFurtherGroups(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		c.SendSpans(harness.Span{Trace: source, Name: "consume", Links: []model.TraceID{target}})
 		var statuses []api.TraceStatus
-		for range 4 {
-			time.Sleep(8 * time.Second)
+		for end := time.Now().Add(32 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 			explanation, err := c.Client.ExplainTrace(t.Context(), source)
 			require.NoError(t, err)
 			statuses = append(statuses, explanation.Status)
 		}
-		assert.Equal(t, []api.TraceStatus{api.TracePending, api.TraceLinked}, slices.Compact(statuses))
+		// The link waits for no later window of its target, so the first answer can already be the last.
+		decided := slices.DeleteFunc(statuses, func(status api.TraceStatus) bool {
+			return status == api.TraceOpen || status == api.TracePending
+		})
+		assert.Equal(t, []api.TraceStatus{api.TraceLinked}, slices.Compact(decided))
 		_, body := requestPath(t, c, "/api/v1/traces/"+target.String()+"/explanation")
 		assert.Contains(t, body, `"may_have_more_records":true`)
 	})
