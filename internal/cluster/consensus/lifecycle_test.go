@@ -28,7 +28,7 @@ func TestRestartRecoversAppliedMembership(t *testing.T) {
 		founding := newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}})
 		applied := founding.removeNode("c")
 		proposed := applied.addLearner(Peer{Node: "d"}, 1)
-		stored := &store{disk: machine.Disk, directory: "/raft", logger: logger}
+		stored := newStore(machine.Disk, "/raft", databaseName, logger)
 		require.NoError(t, stored.openDatabase())
 		batch := &Batch{writes: stored.database.NewBatch()}
 		for offset, next := range []membership{applied, proposed} {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 )
@@ -72,7 +74,7 @@ func (s *store) visitRowDigests(path string, visit func(rowDigest)) {
 		return
 	}
 	defer func() { _ = file.Close() }() // The file is read-only.
-	reader, hasher, buffer := bufio.NewReaderSize(file, searchWindowSize), xxh3.New(), make([]byte, sectorSize)
+	reader, hasher, buffer := bufio.NewReaderSize(file, searchWindowSize), xxh3.New(), make([]byte, pebblefs.SectorSize)
 	for {
 		keySize, err := binary.ReadUvarint(reader)
 		if err != nil || keySize == 0 || keySize > maxRowKeySize {

@@ -11,16 +11,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"flowdedup/internal/cluster/raftstore/pebblefs"
+
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"flowdedup/internal/platform/host"
 )
 
-const (
-	searchWindowSize = 1 << 20
-	sectorSize       = 4 << 10
-)
+const searchWindowSize = 1 << 20
 
 // searchQuarantines returns the value of a row from a quarantined store's files, or nil. Such a store's database may be
 // unreadable, so it searches the files for the key, which precedes each value.
@@ -71,7 +67,7 @@ func (s *store) listQuarantinedRowFiles(group GroupID) (paths []string, err erro
 // readFirstKey returns nil if the start of the file is unreadable.
 func (s *store) readFirstKey(path string) (key []byte) {
 	if file, err := s.disk.Open(path); err == nil {
-		start := make([]byte, sectorSize)
+		start := make([]byte, pebblefs.SectorSize)
 		size, _ := file.ReadAt(start, 0)
 		key, _ = protowire.ConsumeBytes(start[:size])
 		_ = file.Close() // The file is read-only.
@@ -92,24 +88,13 @@ func (s *store) searchFile(ctx context.Context, path string, row *rowDigest) (va
 	header := binary.AppendUvarint(protowire.AppendBytes(nil, row.Key), uint64(row.Size))
 	window, value := make([]byte, searchWindowSize+len(header)), make([]byte, row.Size)
 	for start := int64(0); start < info.Size() && ctx.Err() == nil; start += searchWindowSize {
-		readSkippingBadSectors(file, window, start)
+		pebblefs.ReadSkippingBadSectors(file, window, start)
 		for end := 0; bytes.Contains(window[end:], header); {
 			end += bytes.Index(window[end:], header) + len(header)
-			if readSkippingBadSectors(file, value, start+int64(end)); row.isValue(value) {
+			if pebblefs.ReadSkippingBadSectors(file, value, start+int64(end)); row.isValue(value) {
 				return value, nil
 			}
 		}
 	}
 	return nil, ctx.Err()
-}
-
-// readSkippingBadSectors fills destination from offset on, with zeros for the bytes that are unreadable or absent.
-func readSkippingBadSectors(file vfs.File, destination []byte, offset int64) {
-	size, err := file.ReadAt(destination, offset)
-	if clear(destination[size:]); host.IsMediaError(err) && len(destination) > sectorSize {
-		for sector := range slices.Chunk(destination, sectorSize) {
-			readSkippingBadSectors(file, sector, offset)
-			offset += sectorSize
-		}
-	}
 }

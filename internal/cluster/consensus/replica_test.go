@@ -78,7 +78,7 @@ func TestBurstOfHeartbeatResponsesCausesOneAppendPerTick(t *testing.T) {
 }
 
 func TestNewerFormatVersionIsRefused(t *testing.T) {
-	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	s := newStore(vfs.NewMem(), "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	record := codec.Encode(replicaRecord{FormatVersion: formatVersion + 1})
 	require.NoError(t, s.database.Set(makeGroupKey(recordKeyTag, MetadataGroup), record, pebble.Sync))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 )
@@ -132,7 +133,7 @@ func (g *Group) recoverRow(ctx context.Context, key, location []byte, cause erro
 func (g *Group) waitForRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
 	for {
 		value, err := g.recoverRow(ctx, key, location, cause)
-		if err == nil || errors.Is(err, errRowLost) || isCorruption(err) ||
+		if err == nil || errors.Is(err, errRowLost) || pebblefs.IsCorruption(err) ||
 			host.Sleep(g.service.lifetime, rowFetchRetryDelay) != nil {
 			return value, err
 		}

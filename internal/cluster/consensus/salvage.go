@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/host"
 )
@@ -68,7 +69,7 @@ func (s *store) salvageGroups(quarantine string) (dropped []GroupID, err error) 
 	files, err := target.listRowFiles()
 	for _, file := range files {
 		name := s.disk.PathJoin(s.directory, salvageName, file.getName())
-		err = errors.Join(err, syncAndClose(s.disk.Create(name, vfs.WriteCategoryUnspecified)))
+		err = errors.Join(err, pebblefs.SyncAndClose(s.disk.Create(name, vfs.WriteCategoryUnspecified)))
 	}
 	return dropped, errors.Join(err, target.writeQuarantinedReplicas(quarantined), target.getFailure(),
 		target.database.Flush(), host.SyncDirectory(s.disk, s.getPath(salvageName)), host.SyncDirectory(s.disk, s.directory))
@@ -96,10 +97,9 @@ func salvageRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
 
 // newSibling returns a closed store for the database in the subdirectory name.
 func (s *store) newSibling(name string) *store {
-	return &store{
-		memoryBudget: s.memoryBudget, diskBudget: s.diskBudget, disk: s.disk, directory: s.directory, logger: s.logger,
-		subdirectory: name,
-	}
+	sibling := newStore(s.disk, s.directory, name, s.logger)
+	sibling.memoryBudget, sibling.diskBudget = s.memoryBudget, s.diskBudget
+	return sibling
 }
 
 // checkSalvageSpace fails unless a copy fits, with its compactions. Writes to a full disk would wait for ever.

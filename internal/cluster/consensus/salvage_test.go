@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/simhost"
@@ -25,7 +26,7 @@ const salvageValueSize = 100 << 10
 
 func restartStore(machine *simhost.Machine) *store {
 	machine.Crash()
-	return &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	return newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 }
 
 func makeTestValue(group GroupID) []byte { return bytes.Repeat([]byte{byte(group)}, salvageValueSize) }
@@ -50,7 +51,7 @@ func writeGroups(t *testing.T, machine *simhost.Machine) simhost.File {
 	require.NoError(t, s.close())
 	files := machine.ListFiles()
 	blob := files[slices.IndexFunc(files, func(file simhost.File) bool { return strings.HasSuffix(file.Path, ".blob") })]
-	require.NoError(t, s.disk.Remove(blob.Path+parityExtension))
+	require.NoError(t, s.disk.Remove(blob.Path+pebblefs.ParityExtension))
 	require.NoError(t, host.SyncDirectory(s.disk, s.getDatabasePath()))
 	return blob
 }
@@ -101,7 +102,7 @@ func TestScrubFindsDamagedBlockAndOnlyItsGroupIsDropped(t *testing.T) {
 					require.NoError(t, machine.FlipBit(blob.Path, blob.Size/2))
 				}
 				s.verifyKeys(t.Context(), func(int) {})
-				require.True(t, isCorruption(s.getFailure()))
+				require.True(t, pebblefs.IsCorruption(s.getFailure()))
 				require.NoError(t, s.close())
 				s, records := openStore(t, machine)
 				requireSalvagedGroups(t, s, records)
@@ -144,7 +145,7 @@ func TestInterruptedSalvageIsCompleted(t *testing.T) {
 	require.Error(t, s.recordFailure(pebble.ErrCorruption))
 	s = restartStore(machine)
 	var snapshots []simhost.Snapshot
-	s.disk = renameObserver{s.disk, func() { snapshots = append(snapshots, machine.TakeSnapshot()) }}
+	s.replaceDisk(renameObserver{s.disk, func() { snapshots = append(snapshots, machine.TakeSnapshot()) }})
 	records, err := s.openExisting()
 	require.NoError(t, err)
 	requireSalvagedGroups(t, s, records)
@@ -164,9 +165,9 @@ func TestScrubFindsATableThatIsDeletedWhileItIsOpen(t *testing.T) {
 		s, _ := openStore(t, machine)
 		s.verifyKeys(t.Context(), func(int) {})
 		require.NoError(t, s.getFailure())
-		require.NoError(t, s.disk.Rename(s.listLiveTables()[index], "/elsewhere"))
+		require.NoError(t, s.disk.Rename(s.files.ListLiveTables(s.database)[index], "/elsewhere"))
 		s.verifyKeys(t.Context(), func(int) {})
-		require.True(t, isCorruption(s.getFailure()))
+		require.True(t, pebblefs.IsCorruption(s.getFailure()))
 		require.NoError(t, s.close())
 	}
 }
@@ -188,9 +189,9 @@ func TestSalvageDescribesAReplicaWhoseOutdatedKeysAreDamaged(t *testing.T) {
 		}
 		require.NoError(t, s.compactAll(t.Context()))
 	}
-	table := s.listLiveTables()[0]
+	table := s.files.ListLiveTables(s.database)[0]
 	require.NoError(t, s.close())
-	require.NoError(t, s.disk.Remove(table+parityExtension))
+	require.NoError(t, s.disk.Remove(table+pebblefs.ParityExtension))
 	require.NoError(t, host.SyncDirectory(s.disk, s.getDatabasePath()))
 	require.NoError(t, machine.FlipBit(table, 18_000))
 	s, _ = openStore(t, machine)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/host"
 )
 
@@ -38,7 +39,8 @@ func (s *Service) scrubStore() {
 			s.config.Gate.YieldToRequests()
 		}
 		s.store.verifyKeys(s.lifetime, waitForRead)
-		s.store.verifyParity(func(size int) bool {
+		hasSpace := func() bool { return !s.store.space.getOwnSpace().IsExhausted }
+		s.store.files.VerifyParity(s.store.database, hasSpace, func(size int) bool {
 			waitForRead(size)
 			return s.lifetime.Err() == nil && s.store.getFailure() == nil
 		})
@@ -57,7 +59,7 @@ func (s *store) dropCachedPages() {
 	release()
 	names, _ := s.disk.List(s.getPath(databaseName)) // The reads that follow report a failed disk.
 	for _, name := range names {
-		if isTableFile(name) || path.Ext(name) == rowFileExtension || path.Ext(name) == parityExtension {
+		if pebblefs.IsTableFile(name) || path.Ext(name) == rowFileExtension || path.Ext(name) == pebblefs.ParityExtension {
 			host.DropCachedPages(s.disk, s.disk.PathJoin(s.directory, databaseName, name))
 		}
 	}
@@ -87,10 +89,10 @@ func (s *store) scanSlices(ctx context.Context, prefix []byte, visit func(key, v
 
 // checkTablesExist returns a corruption error for a deleted file, which Pebble can read for as long as it has it open.
 func (s *store) checkTablesExist() error {
-	for _, tablePath := range s.listLiveTables() {
+	for _, tablePath := range s.files.ListLiveTables(s.database) {
 		// The second listing excludes a file that a compaction has removed.
 		_, err := s.disk.Stat(tablePath)
-		if errors.Is(err, fs.ErrNotExist) && slices.Contains(s.listLiveTables(), tablePath) {
+		if errors.Is(err, fs.ErrNotExist) && slices.Contains(s.files.ListLiveTables(s.database), tablePath) {
 			return fmt.Errorf("%s is missing: %w", tablePath, pebble.ErrCorruption)
 		}
 	}

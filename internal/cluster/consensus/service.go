@@ -107,15 +107,12 @@ func New(config Config) (*Service, error) {
 		peers:          map[model.NodeID]*peerState{},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.store = &store{
-		space: spaceTracker{
-			measured: notify.NewSignal(), updated: notify.NewSignal(), reports: map[model.NodeID]spaceReport{},
-		},
-		directory: config.Directory, logger: config.Logger, failed: notify.NewSignal(),
-		memoryBudget: config.MemoryBudget, diskBudget: config.DiskBudget,
-	}
-	s.store.disk = compactionPacer{
-		FS: config.Gate.WrapPebbleDisk(config.Host.Disk), ctx: s.lifetime, resumeTime: &s.store.compactionResumeTime,
+	pacer := &compactionPacer{FS: config.Gate.WrapPebbleDisk(config.Host.Disk), ctx: s.lifetime}
+	s.store = newStore(pacer, config.Directory, databaseName, config.Logger)
+	pacer.resumeTime = &s.store.compactionResumeTime
+	s.store.memoryBudget, s.store.diskBudget, s.store.failed = config.MemoryBudget, config.DiskBudget, notify.NewSignal()
+	s.store.space = spaceTracker{
+		measured: notify.NewSignal(), updated: notify.NewSignal(), reports: map[model.NodeID]spaceReport{},
 	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
 	var err error
@@ -146,7 +143,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.workers.Go(s.reclaimSpace)
 	s.workers.Go(s.repairRows)
 	s.workers.Go(s.scrubStore)
-	s.workers.Go(s.syncWALMirrors)
+	s.workers.Go(func() { s.store.files.SyncMirrors(s.lifetime) })
 	s.runEventLoop(ctx)
 	for _, group := range s.listGroups() {
 		group.stopReplica()

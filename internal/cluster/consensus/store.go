@@ -1,14 +1,15 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/parity"
@@ -35,11 +36,10 @@ type store struct {
 	disk         vfs.FS
 	directory    string
 	logger       *slog.Logger
-	// subdirectory replaces databaseName unless it is empty. isSalvageSource tolerates missing tables.
+	// subdirectory holds the database, whose file system is files. isSalvageSource tolerates missing tables.
 	subdirectory    string
+	files           *pebblefs.Disk
 	isSalvageSource bool
-	readErrors      host.ReadErrorTracker
-	walMirrors      walMirrors
 	// failed signals that failure may be set.
 	failed notify.Signal
 
@@ -63,8 +63,6 @@ type store struct {
 	rangeDeletionCount   atomic.Int64
 	compactionResumeTime atomic.Pointer[time.Time]
 
-	withheldError atomic.Pointer[error]
-
 	// commitMutex keeps writers out of Pebble after it has panicked with its locks held.
 	commitMutex sync.Mutex
 	hasPanicked bool
@@ -75,28 +73,31 @@ type store struct {
 	readers     sync.WaitGroup
 }
 
+// newStore returns a closed store for the database in the subdirectory name of directory.
+func newStore(disk vfs.FS, directory, name string, logger *slog.Logger) *store {
+	s := &store{disk: disk, directory: directory, subdirectory: name, logger: logger}
+	s.files = pebblefs.New(disk, s.getDatabasePath(), logger, s.recordFailure)
+	return s
+}
+
 func (s *store) getPath(name string) string { return s.disk.PathJoin(s.directory, name) }
 
-func (s *store) getDatabasePath() string { return s.getPath(cmp.Or(s.subdirectory, databaseName)) }
-
-func (s *store) getWALDirectory() string { return s.disk.PathJoin(s.getDatabasePath(), "wal") }
+func (s *store) getDatabasePath() string { return s.getPath(s.subdirectory) }
 
 // isOpen reports whether any goroutine may use database, which has been measured by then.
 func (s *store) isOpen() bool { return s.storedBytes.Load() > 0 }
-
-func isCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrCorruption)
-}
 
 func (s *store) getMarkerPath() string {
 	return s.disk.PathJoin(s.getDatabasePath(), corruptionMarkerName)
 }
 
-func syncAndClose(file vfs.File, openError error) error {
-	if openError != nil {
-		return openError
+// removeCorruptionMarker precedes the replacement of a repaired file. After a crash, a marker without a repairable file
+// would cause a quarantine. Other damage is detected again.
+func (s *store) removeCorruptionMarker() error {
+	if err := s.disk.Remove(s.getMarkerPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return host.SyncDirectory(s.disk, s.getDatabasePath())
 }
 
 // recoverWriteFailure converts the panic with which Pebble reports a failed write into *err.
@@ -110,9 +111,9 @@ func (s *store) recoverWriteFailure(err *error) {
 // recordFailure records cause unless it is nil, and returns the store's first failure.
 func (s *store) recordFailure(cause error) error {
 	if cause != nil && s.failure.CompareAndSwap(nil, new(fmt.Errorf("raft store in %s: %w", s.directory, cause))) {
-		if isCorruption(cause) && !s.isSalvageSource {
+		if pebblefs.IsCorruption(cause) && !s.isSalvageSource {
 			// Without the marker the next run detects the corruption again, so an error here is harmless.
-			_ = syncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
+			_ = pebblefs.SyncAndClose(s.disk.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified))
 			_ = host.SyncDirectory(s.disk, s.getDatabasePath())
 		}
 		s.failed.NotifyOne()
@@ -173,7 +174,7 @@ func (s *store) measureUsage() {
 	// Pebble v2.1 starts this counter at zero when it opens existing blob files. All files here are local.
 	metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
 	parityBytes := parity.GetCodeSize(int64(metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize))
-	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()) + parityBytes + s.walMirrors.getTotalSize())
+	s.storedBytes.Store(int64(metrics.DiskSpaceUsage()) + parityBytes + s.files.GetMirrorSize())
 	s.unflushedBytes.Store(int64(metrics.WAL.Size))
 	s.space.measured.NotifyOne()
 }
@@ -191,7 +192,7 @@ func (s *store) readSnapshot(read func(pebble.Reader) error) error {
 	snapshot := s.database.NewSnapshot()
 	defer func() { _ = s.recordFailure(snapshot.Close()) }()
 	err := read(snapshot)
-	if isCorruption(err) { // Pebble raises no DataCorruption event for blob files.
+	if pebblefs.IsCorruption(err) { // Pebble raises no DataCorruption event for blob files.
 		return s.recordFailure(err)
 	}
 	return err

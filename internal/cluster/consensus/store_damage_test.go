@@ -16,11 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/codec"
 )
 
 func newDiskStore(directory string) *store {
-	return &store{disk: vfs.Default, directory: directory, logger: slog.New(slog.DiscardHandler)}
+	return newStore(vfs.Default, directory, databaseName, slog.New(slog.DiscardHandler))
 }
 
 // writeStore returns the directory of a store that has every kind of file, and a batch only in its write-ahead log.
@@ -111,13 +112,13 @@ func TestFailedSystemCallDoesNotQuarantineStore(t *testing.T) {
 		require.NoError(t, os.CopyFS(s.directory, os.DirFS(original)))
 		var isInjected atomic.Bool
 		injector := errorfs.ErrInjected.If(errorfs.And(errorfs.Reads, failure))
-		s.disk = errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		s.replaceDisk(errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if injector.MaybeError(operation) == nil {
 				return nil
 			}
 			isInjected.Store(true)
 			return syscall.EMFILE
-		}))
+		})))
 		_, err := s.openExisting()
 		require.False(t, s.hasQuarantine, "read operation %d", failingIndex)
 		require.NoFileExists(t, s.getMarkerPath())
@@ -131,7 +132,7 @@ func TestInterruptedRepairDoesNotQuarantineStore(t *testing.T) {
 	t.Parallel()
 	s := newDiskStore(writeStore(t, formatVersion))
 	for file, content := range readFiles(t, s.directory) {
-		if isTableFile(file) {
+		if pebblefs.IsTableFile(file) {
 			content[0] ^= 1
 			require.NoError(t, os.WriteFile(s.getPath(file), content, 0o600))
 			break
@@ -139,13 +140,13 @@ func TestInterruptedRepairDoesNotQuarantineStore(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(s.getMarkerPath(), nil, 0o600))
 	isReplaced := false
-	s.disk = errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	s.replaceDisk(errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isReplaced {
 			return syscall.EMFILE
 		}
 		isReplaced = operation.Kind == errorfs.OpRename
 		return nil
-	}))
+	})))
 	_, err := s.openExisting()
 	require.ErrorIs(t, err, syscall.EMFILE)
 

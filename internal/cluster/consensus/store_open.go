@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 
@@ -45,10 +46,7 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 		}
 		return nil, nil
 	}
-	if err := s.repairManifests(); err != nil {
-		return nil, err
-	}
-	if err := s.repairWAL(); err != nil {
+	if err := s.files.RepairLogs(); err != nil {
 		return nil, err
 	}
 	var records map[GroupID]replicaRecord
@@ -67,7 +65,8 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 }
 
 func impliesDamage(openError error) bool {
-	return isCorruption(openError) || errors.Is(openError, fs.ErrNotExist) || errors.Is(openError, io.ErrUnexpectedEOF)
+	return pebblefs.IsCorruption(openError) || errors.Is(openError, fs.ErrNotExist) ||
+		errors.Is(openError, io.ErrUnexpectedEOF)
 }
 
 // resetFailure prepares the store for another attempt to open its database.
@@ -78,7 +77,7 @@ func (s *store) resetFailure() {
 
 // openRepaired opens a database that has failed with cause. It returns cause if it can repair no file.
 func (s *store) openRepaired(cause error) (map[GroupID]replicaRecord, error) {
-	if isRepaired, err := s.repairTables(); err != nil || !isRepaired {
+	if isRepaired, err := s.files.RepairTables(s.removeCorruptionMarker); err != nil || !isRepaired {
 		return nil, cmp.Or(err, cause)
 	}
 	s.resetFailure()
@@ -125,7 +124,7 @@ func classifyOpenError(err error) error {
 // checkUnused returns a corruption error if a database without a MANIFEST marker has data. Without any, its creation
 // was interrupted.
 func (s *store) checkUnused() error {
-	for _, directory := range []string{s.getPath(databaseName), s.getWALDirectory()} {
+	for _, directory := range []string{s.getPath(databaseName), s.files.GetWALDirectory()} {
 		names, err := s.disk.List(directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -244,6 +243,6 @@ func (s *store) openInMode(isReadOnly bool) error {
 	case <-fatal:
 		// The cause is not wrapped, because a database that may still be open must not be quarantined.
 		failure := fatalError{s.getFailure().Error(), s.getFailure()}
-		return errors.Join(fmt.Errorf("%w: %w", errStillOpen, failure), s.getWithheldError())
+		return errors.Join(fmt.Errorf("%w: %w", errStillOpen, failure), s.files.GetWithheldError())
 	}
 }

@@ -29,13 +29,12 @@ const (
 )
 
 func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
-	walDirectory := s.getWALDirectory()
 	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		DisableConsistencyCheck:     s.isSalvageSource,
 		DisableTableStats:           s.isSalvageSource,
-		WALDir:                      walDirectory,
-		FS:                          diskGuard{FS: s.disk, store: s, walDirectory: walDirectory},
+		WALDir:                      s.files.GetWALDirectory(),
+		FS:                          s.files,
 		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
 		Merger:                      &pebble.Merger{Name: "flowdedup.counter", Merge: newCounterMerger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,

@@ -14,16 +14,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/testkit/simhost"
 )
+
+func (s *store) replaceDisk(disk vfs.FS) { s.disk, s.files.FS = disk, disk }
 
 // After any bit flip the store is either quarantined or holds a prefix of its batches.
 func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
 	startStore := func() *store {
 		machine.Crash()
-		return &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+		return newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	}
 	original := startStore()
 	require.NoError(t, original.openDatabase())
@@ -39,7 +42,7 @@ func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 		require.NoError(t, original.commitBatch(batch, pebble.Sync))
 	}
 	require.NoError(t, original.close())
-	require.NoError(t, syncAndClose(original.disk.OpenDir("/raft/pebble/wal"))) // Makes that deletion durable.
+	require.NoError(t, pebblefs.SyncAndClose(original.disk.OpenDir("/raft/pebble/wal"))) // Makes that deletion durable.
 	snapshot, files := machine.TakeSnapshot(), machine.ListFiles()
 	for _, file := range files {
 		if strings.HasSuffix(file.Path, ".sst") {
@@ -67,7 +70,7 @@ func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 // The first record of a MANIFEST lists the tables, and only the second has their last sequence number.
 func TestStoreWithDamagedManifestNeverHidesItsTables(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
-	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	s := newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	require.NoError(t, s.database.Set([]byte("x"), nil, pebble.Sync))
 	for range 2 {
@@ -90,24 +93,24 @@ func TestStoreWithDamagedManifestNeverHidesItsTables(t *testing.T) {
 
 func TestPowerLossWhileOpeningKeepsTheStore(t *testing.T) {
 	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	s := &store{disk: files, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	s := newStore(files, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	require.NoError(t, s.database.Set([]byte("x"), nil, pebble.Sync))
 	require.NoError(t, s.database.Close())
 	var crashedDisks []vfs.FS
 	// Pebble removes its old marker file between creating the new one and syncing their directory.
-	s.disk = errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	s.replaceDisk(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "marker.") && len(crashedDisks) < 30 {
 			crashedDisks = append(crashedDisks, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		}
 		return nil
-	}))
+	})))
 	_, err := s.openExisting()
 	require.NoError(t, err)
 	require.NoError(t, s.close())
 	require.NotEmpty(t, crashedDisks)
 	for _, disk := range crashedDisks {
-		restarted := &store{disk: disk, directory: s.directory, logger: s.logger}
+		restarted := newStore(disk, s.directory, databaseName, s.logger)
 		_, err := restarted.openExisting()
 		require.NoError(t, err)
 		require.False(t, restarted.hasQuarantine)
@@ -117,7 +120,7 @@ func TestPowerLossWhileOpeningKeepsTheStore(t *testing.T) {
 
 func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
 	const valueSize = 1 << 20
-	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	s := newStore(vfs.NewMem(), "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	require.NoError(t, s.database.Set([]byte("x"), make([]byte, valueSize), pebble.Sync))
 	require.NoError(t, s.database.Flush())
@@ -145,7 +148,7 @@ func (o lockObserver) Lock(name string) (io.Closer, error) {
 
 func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
-	s := &store{disk: machine.Start().Disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	s := newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	batch := &Batch{writes: s.database.NewBatch()}
 	batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{FormatVersion: formatVersion, ID: 1}))
@@ -155,11 +158,11 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	machine.Crash()
 	machine.RestoreSnapshot(snapshot)
 	openCount := 0
-	s.disk = lockObserver{FS: machine.Start().Disk, onLock: func() {
+	s.replaceDisk(lockObserver{FS: machine.Start().Disk, onLock: func() {
 		if openCount++; openCount == 2 {
 			assert.NoError(t, machine.FlipBit("/raft/pebble/wal/000002.log", 40))
 		}
-	}}
+	}})
 	records, err := s.openExisting()
 	require.NoError(t, err)
 	require.Empty(t, records)
@@ -168,7 +171,7 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 }
 
 func TestMissingBlobFileIsCorruption(t *testing.T) {
-	s := &store{disk: vfs.NewMem(), directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+	s := newStore(vfs.NewMem(), "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	require.NoError(t, s.database.Set([]byte("x"), make([]byte, 1<<20), pebble.Sync))
 	require.NoError(t, s.database.Flush())

@@ -20,7 +20,7 @@ import (
 func openWithDiskError(t *testing.T, value []byte, inject errorfs.InjectorFunc) error {
 	files := vfs.NewCrashableMem()
 	newStore := func(disk vfs.FS) *store {
-		return &store{disk: disk, directory: "/raft", logger: slog.New(slog.DiscardHandler)}
+		return newStore(disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	}
 	original := newStore(files)
 	require.NoError(t, original.openDatabase())

@@ -1,4 +1,4 @@
-package consensus
+package pebblefs
 
 import (
 	"cmp"
@@ -6,21 +6,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble panics in its own goroutine if the last write of a blob file fails, or the sync of its directory. diskGuard
+// Pebble panics in its own goroutine if the last write of a blob file fails, or the sync of its directory. Disk
 // therefore fails the store and withholds such an error until the next write of the MANIFEST. Until then the files that
 // Pebble takes for durable are unreferenced, and it can remove none of those that they replace.
 
 // withholdError always returns nil.
-func (s *store) withholdError(err error) error {
+func (d *Disk) withholdError(err error) error {
 	if err != nil {
-		s.withheldError.CompareAndSwap(nil, new(err))
-		_ = s.recordFailure(err)
+		d.withheldError.CompareAndSwap(nil, new(err))
+		_ = d.recordFailure(err)
 	}
 	return nil
 }
 
-func (s *store) getWithheldError() error {
-	if err := s.withheldError.Load(); err != nil {
+// GetWithheldError returns the first error that Pebble has not been told of, or nil.
+func (d *Disk) GetWithheldError() error {
+	if err := d.withheldError.Load(); err != nil {
 		return *err
 	}
 	return nil
@@ -29,7 +30,7 @@ func (s *store) getWithheldError() error {
 // withholdingFile is a blob file or a directory.
 type withholdingFile struct {
 	vfs.File
-	store      *store
+	disk       *Disk
 	writeError error
 }
 
@@ -47,27 +48,27 @@ func (f *withholdingFile) Write(data []byte) (int, error) {
 }
 
 func (f *withholdingFile) Sync() error {
-	return f.store.withholdError(cmp.Or(f.writeError, f.File.Sync()))
+	return f.disk.withholdError(cmp.Or(f.writeError, f.File.Sync()))
 }
 
 func (f *withholdingFile) SyncData() error {
-	return f.store.withholdError(cmp.Or(f.writeError, f.File.SyncData()))
+	return f.disk.withholdError(cmp.Or(f.writeError, f.File.SyncData()))
 }
 
 func (f *withholdingFile) SyncTo(length int64) (isFullSync bool, err error) {
 	isFullSync, err = f.File.SyncTo(length)
-	return isFullSync, f.store.withholdError(err)
+	return isFullSync, f.disk.withholdError(err)
 }
 
-func (f *withholdingFile) Close() error { return f.store.withholdError(f.File.Close()) }
+func (f *withholdingFile) Close() error { return f.disk.withholdError(f.File.Close()) }
 
 type manifestFile struct {
 	vfs.File
-	store *store
+	disk *Disk
 }
 
 func (f manifestFile) Write(data []byte) (int, error) {
-	if err := f.store.getWithheldError(); err != nil {
+	if err := f.disk.GetWithheldError(); err != nil {
 		return 0, err
 	}
 	return f.File.Write(data)

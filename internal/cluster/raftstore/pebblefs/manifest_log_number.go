@@ -1,4 +1,4 @@
-package consensus
+package pebblefs
 
 import (
 	"bytes"
@@ -19,12 +19,12 @@ const (
 
 // readMinUnflushedLogNumber returns a file number below which Pebble replays no write-ahead log. After a read error,
 // the result is a lower bound.
-func (s *store) readMinUnflushedLogNumber() (logNumber uint64) {
-	description, err := pebble.Peek(s.getDatabasePath(), s.disk)
+func (d *Disk) readMinUnflushedLogNumber() (logNumber uint64) {
+	description, err := pebble.Peek(d.directory, d.FS)
 	if err != nil || !description.Exists {
 		return 0
 	}
-	content, err := host.ReadFile(s.disk, description.ManifestFilename)
+	content, err := host.ReadFile(d.FS, description.ManifestFilename)
 	if err != nil {
 		return 0
 	}

@@ -1,9 +1,8 @@
-package consensus
+package pebblefs
 
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,16 +27,16 @@ type tableStripe struct {
 	record       []byte
 }
 
-func (s *store) openStripes(tablePath string) (*stripeReader, error) {
-	info, err := s.disk.Stat(tablePath)
+func (d *Disk) openStripes(tablePath string) (*stripeReader, error) {
+	info, err := d.Stat(tablePath)
 	if err != nil {
 		return nil, err
 	}
 	reader := &stripeReader{size: info.Size()}
-	if reader.file, err = s.disk.Open(tablePath); err != nil {
+	if reader.file, err = d.FS.Open(tablePath); err != nil {
 		return nil, err
 	}
-	if file, err := s.disk.Open(tablePath + parityExtension); err == nil {
+	if file, err := d.FS.Open(tablePath + ParityExtension); err == nil {
 		reader.parityFile = file
 	}
 	return reader, nil
@@ -45,7 +44,8 @@ func (s *store) openStripes(tablePath string) (*stripeReader, error) {
 
 // close ignores errors, because the files are read-only.
 func (r *stripeReader) close() {
-	if _ = r.file.Close(); r.parityFile != nil {
+	_ = r.file.Close()
+	if r.parityFile != nil {
 		_ = r.parityFile.Close()
 	}
 }
@@ -61,9 +61,10 @@ func (r *stripeReader) restoreSize() (isTruncated bool) {
 	}
 	lastStripeOffset := (info.Size() - 1) / parity.GetCodeSize(parity.StripeSize) * parity.StripeSize
 	record := make([]byte, info.Size()-parity.GetCodeSize(lastStripeOffset))
-	readSkippingBadSectors(r.parityFile, record, parity.GetCodeSize(lastStripeOffset))
+	ReadSkippingBadSectors(r.parityFile, record, parity.GetCodeSize(lastStripeOffset))
 	size := lastStripeOffset + int64(parity.FindStripeSize(record))
-	if isTruncated = size > lastStripeOffset && size > r.size; isTruncated {
+	isTruncated = size > lastStripeOffset && size > r.size
+	if isTruncated {
 		r.size = size
 	}
 	return isTruncated
@@ -74,7 +75,7 @@ func (r *stripeReader) listStripes(yield func(tableStripe) bool) {
 		stripe := tableStripe{offset: offset, size: min(r.size-offset, parity.StripeSize)}
 		if r.parityFile != nil {
 			record := make([]byte, parity.GetCodeSize(stripe.size))
-			readSkippingBadSectors(r.parityFile, record, parity.GetCodeSize(offset))
+			ReadSkippingBadSectors(r.parityFile, record, parity.GetCodeSize(offset))
 			if parity.IsRecordIntact(record, int(stripe.size)) {
 				stripe.record = record
 			}
@@ -93,10 +94,11 @@ func (r *stripeReader) copyRepaired(output io.Writer) (damagedSectorCount int, e
 		if stripe.record == nil {
 			_, err = r.file.ReadAt(data, stripe.offset)
 		} else {
-			readSkippingBadSectors(r.file, data, stripe.offset)
+			ReadSkippingBadSectors(r.file, data, stripe.offset)
 			count, err = parity.RepairStripe(data, stripe.record)
 		}
-		if damagedSectorCount += count; err == nil {
+		damagedSectorCount += count
+		if err == nil {
 			_, err = output.Write(data)
 		}
 		if err != nil {
@@ -106,56 +108,48 @@ func (r *stripeReader) copyRepaired(output io.Writer) (damagedSectorCount int, e
 	return damagedSectorCount, err
 }
 
-// repairTables replaces the damaged table and blob files of the closed database, and reports whether there were any. It
-// leaves a file unchanged if its parity does not suffice.
-func (s *store) repairTables() (isRepaired bool, err error) {
-	names, err := s.disk.List(s.getDatabasePath())
+// RepairTables replaces the damaged table and blob files of the closed database, and reports whether there were any. It
+// leaves a file unchanged if its parity does not suffice. It calls beforeReplace just before it replaces a file.
+func (d *Disk) RepairTables(beforeReplace func() error) (isRepaired bool, err error) {
+	names, err := d.List(d.directory)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if isTableFile(name) && err == nil {
+		if IsTableFile(name) && err == nil {
 			var isReplaced bool
-			isReplaced, err = s.repairTable(s.disk.PathJoin(s.getDatabasePath(), name))
+			isReplaced, err = d.repairTable(d.PathJoin(d.directory, name), beforeReplace)
 			isRepaired = isRepaired || isReplaced
 		}
 	}
 	return isRepaired, err
 }
 
-func (s *store) repairTable(tablePath string) (isReplaced bool, err error) {
+func (d *Disk) repairTable(tablePath string, beforeReplace func() error) (isReplaced bool, err error) {
 	damagedSectorCount, isTruncated := 0, false
-	table, err := s.openStripes(tablePath)
+	table, err := d.openStripes(tablePath)
 	if err == nil {
 		defer table.close()
 		isTruncated = table.restoreSize()
 		damagedSectorCount, err = table.copyRepaired(io.Discard)
 	}
 	if err != nil {
-		s.logger.Error("cannot repair a file of the Raft store", "path", tablePath, "error", err)
+		d.logger.Error("cannot repair a file of the Raft store", "path", tablePath, "error", err)
 		return false, nil
 	}
 	if damagedSectorCount == 0 && !isTruncated {
 		return false, nil
 	}
-	s.logger.Warn("restoring a damaged file of the Raft store from its parity; check the disk",
+	d.logger.Warn("restoring a damaged file of the Raft store from its parity; check the disk",
 		"path", tablePath, "damaged_sectors", damagedSectorCount)
-	temporaryPath := s.disk.PathJoin(s.getDatabasePath(), repairedTableName)
-	output, err := s.disk.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	temporaryPath := d.PathJoin(d.directory, repairedTableName)
+	output, err := d.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false, err
 	}
 	_, err = table.copyRepaired(output)
-	if err := errors.Join(err, syncAndClose(output, nil)); err != nil {
+	if err := errors.Join(err, SyncAndClose(output, nil)); err != nil {
 		return false, err
 	}
-	// After a crash, a marker without a repairable file would cause a quarantine. Other damage is detected again.
-	if err := s.removeCorruptionMarker(); err != nil {
+	if err := beforeReplace(); err != nil {
 		return false, err
 	}
-	return true, errors.Join(s.disk.Rename(temporaryPath, tablePath), host.SyncDirectory(s.disk, s.getDatabasePath()))
-}
-
-func (s *store) removeCorruptionMarker() error {
-	if err := s.disk.Remove(s.getMarkerPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return host.SyncDirectory(s.disk, s.getDatabasePath())
+	return true, errors.Join(d.Rename(temporaryPath, tablePath), host.SyncDirectory(d.FS, d.directory))
 }

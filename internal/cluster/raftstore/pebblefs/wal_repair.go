@@ -1,4 +1,4 @@
-package consensus
+package pebblefs
 
 import (
 	"bytes"
@@ -33,40 +33,40 @@ const (
 
 // repairWAL restores each file of the write-ahead log from its mirror. It precedes every open, because Pebble can take
 // a damaged chunk for the end of the file.
-func (s *store) repairWAL() error {
-	names, err := s.disk.List(s.getWALDirectory())
+func (d *Disk) repairWAL() error {
+	names, err := d.List(d.GetWALDirectory())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		stem, isMirror := strings.CutSuffix(name, walExtension+mirrorExtension)
 		if fileNumber, parseError := strconv.ParseUint(stem, 10, 64); isMirror && parseError == nil && err == nil {
-			err = s.repairWALFile(s.disk.PathJoin(s.getWALDirectory(), stem+walExtension), fileNumber)
+			err = d.repairWALFile(d.PathJoin(d.GetWALDirectory(), stem+walExtension), fileNumber)
 		}
 	}
 	return err
 }
 
-func (s *store) repairWALFile(path string, fileNumber uint64) error {
+func (d *Disk) repairWALFile(path string, fileNumber uint64) error {
 	// Earlier releases delete a flushed log without its mirror.
-	if _, err := s.disk.Stat(path); errors.Is(err, fs.ErrNotExist) && fileNumber < s.readMinUnflushedLogNumber() {
-		s.removeWALMirror(path)
+	if _, err := d.Stat(path); errors.Is(err, fs.ErrNotExist) && fileNumber < d.readMinUnflushedLogNumber() {
+		d.removeWALMirror(path)
 		return nil
 	}
-	mirror, _ := s.readIntactSectors(path + mirrorExtension) // An intact original needs no mirror.
+	mirror, _ := d.readIntactSectors(path + mirrorExtension) // An intact original needs no mirror.
 	if len(mirror) == 0 {
-		if _, err := s.disk.Stat(path); errors.Is(err, fs.ErrNotExist) && mirror != nil {
-			s.removeWALMirror(path)
+		if _, err := d.Stat(path); errors.Is(err, fs.ErrNotExist) && mirror != nil {
+			d.removeWALMirror(path)
 		}
 		return nil
 	}
 	var content []byte
-	isLasting, err := s.readErrors.RepeatRead(s.disk, s.directory, func() (err error) {
-		content, err = host.ReadFile(s.disk, path)
+	isLasting, err := d.readErrors.RepeatRead(d.FS, d.getProbeDirectory(), func() (err error) {
+		content, err = host.ReadFile(d.FS, path)
 		return err
 	})
 	if isLasting {
-		content, err = s.readIntactSectors(path)
+		content, err = d.readIntactSectors(path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -75,23 +75,23 @@ func (s *store) repairWALFile(path string, fileNumber uint64) error {
 	if !isLasting && bytes.HasPrefix(content, merged) {
 		return nil
 	}
-	s.logger.Warn("restoring a damaged or incomplete write-ahead log of the Raft store from its mirror", "path", path)
+	d.logger.Warn("restoring a damaged or incomplete write-ahead log of the Raft store from its mirror", "path", path)
 	// Pebble needs the remaining chunks to distinguish damage in both copies from an unfinished write.
-	return host.WriteFile(s.disk, path, append(merged, content[min(len(merged), len(content)):]...))
+	return host.WriteFile(d.FS, path, append(merged, content[min(len(merged), len(content)):]...))
 }
 
 // readIntactSectors returns the content of the file at path, with zeros in place of unreadable sectors.
-func (s *store) readIntactSectors(path string) ([]byte, error) {
-	info, err := s.disk.Stat(path)
+func (d *Disk) readIntactSectors(path string) ([]byte, error) {
+	info, err := d.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	file, err := s.disk.Open(path)
+	file, err := d.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	content := make([]byte, info.Size())
-	readSkippingBadSectors(file, content, 0)
+	ReadSkippingBadSectors(file, content, 0)
 	return content, file.Close()
 }
 

@@ -1,6 +1,7 @@
-package consensus
+package pebblefs
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
@@ -45,8 +46,9 @@ func (m *walMirrors) getSizes() map[string]int64 {
 	return maps.Clone(m.sizes)
 }
 
-func (m *walMirrors) getTotalSize() (totalSize int64) {
-	for _, size := range m.getSizes() {
+// GetMirrorSize returns the bytes in the mirrors of the write-ahead log.
+func (d *Disk) GetMirrorSize() (totalSize int64) {
+	for _, size := range d.walMirrors.getSizes() {
 		totalSize += size
 	}
 	return totalSize
@@ -55,30 +57,30 @@ func (m *walMirrors) getTotalSize() (totalSize int64) {
 // mirroredWAL is a new file of the write-ahead log. Its mirror holds a prefix of the bytes written to it.
 type mirroredWAL struct {
 	vfs.File
-	store *store
-	path  string
+	disk *Disk
+	path string
 	// mirror is nil after an error and after Close.
 	mirror vfs.File
 	buffer []byte
 }
 
-func (s *store) addWALMirror(file vfs.File, logPath string) vfs.File {
-	mirror, err := s.disk.Create(logPath+mirrorExtension, vfs.WriteCategoryUnspecified)
+func (d *Disk) addWALMirror(file vfs.File, logPath string) vfs.File {
+	mirror, err := d.FS.Create(logPath+mirrorExtension, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		s.logMirrorError(logPath, err)
+		d.logMirrorError(logPath, err)
 		return file
 	}
-	return &mirroredWAL{File: file, store: s, path: logPath, mirror: mirror}
+	return &mirroredWAL{File: file, disk: d, path: logPath, mirror: mirror}
 }
 
-func (s *store) removeWALMirror(logPath string) {
-	s.walMirrors.removeEntry(logPath)
-	s.logMirrorError(logPath, s.disk.Remove(logPath+mirrorExtension))
+func (d *Disk) removeWALMirror(logPath string) {
+	d.walMirrors.removeEntry(logPath)
+	d.logMirrorError(logPath, d.FS.Remove(logPath+mirrorExtension))
 }
 
-func (s *store) logMirrorError(logPath string, err error) {
+func (d *Disk) logMirrorError(logPath string, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.logger.Warn("cannot update the mirror of a write-ahead log", "path", logPath+mirrorExtension, "error", err)
+		d.logger.Warn("cannot update the mirror of a write-ahead log", "path", logPath+mirrorExtension, "error", err)
 	}
 }
 
@@ -87,7 +89,8 @@ func (f *mirroredWAL) Write(data []byte) (int, error) {
 	size, err := f.File.Write(data)
 	if err == nil && f.mirror != nil {
 		mirroredSize, mirrorError := f.mirror.Write(f.buffer)
-		if f.store.walMirrors.addBytes(f.path, mirroredSize); mirrorError != nil {
+		f.disk.walMirrors.addBytes(f.path, mirroredSize)
+		if mirrorError != nil {
 			f.closeMirror(mirrorError)
 		}
 	}
@@ -101,19 +104,19 @@ func (f *mirroredWAL) Close() error {
 
 func (f *mirroredWAL) closeMirror(cause error) {
 	if f.mirror != nil {
-		f.store.logMirrorError(f.path, errors.Join(cause, f.mirror.Close()))
+		f.disk.logMirrorError(f.path, errors.Join(cause, f.mirror.Close()))
 		f.mirror = nil
 	}
 }
 
-// syncWALMirrors periodically syncs the mirrors that have grown, until the service stops.
-func (s *Service) syncWALMirrors() {
+// SyncMirrors periodically syncs the mirrors that have grown, until ctx ends.
+func (d *Disk) SyncMirrors(ctx context.Context) {
 	var previousSizes map[string]int64
-	for host.Sleep(s.lifetime, walMirrorSyncInterval) == nil {
-		sizes := s.store.walMirrors.getSizes()
+	for host.Sleep(ctx, walMirrorSyncInterval) == nil {
+		sizes := d.walMirrors.getSizes()
 		for _, logPath := range slices.Sorted(maps.Keys(sizes)) {
 			if sizes[logPath] != previousSizes[logPath] {
-				s.store.logMirrorError(logPath, syncAndClose(s.store.disk.Open(logPath+mirrorExtension)))
+				d.logMirrorError(logPath, SyncAndClose(d.FS.Open(logPath+mirrorExtension)))
 			}
 		}
 		previousSizes = sizes

@@ -1,4 +1,4 @@
-package consensus
+package pebblefs
 
 import (
 	"bytes"
@@ -40,31 +40,32 @@ func (f *mirroredFile) Close() error { return errors.Join(f.File.Close(), f.mirr
 
 // repairManifests restores each MANIFEST from its mirror. It precedes every open, because Pebble takes a damaged record
 // for the end of the file.
-func (s *store) repairManifests() error {
-	names, err := s.disk.List(s.getDatabasePath())
+func (d *Disk) repairManifests() error {
+	names, err := d.List(d.directory)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if isManifestFile(name) && err == nil {
-			err = s.repairManifest(s.disk.PathJoin(s.getDatabasePath(), name))
+			err = d.repairManifest(d.PathJoin(d.directory, name))
 		}
 	}
 	return err
 }
 
-func (s *store) repairManifest(path string) error {
-	mirror, _ := host.ReadFile(s.disk, path+mirrorExtension) // An intact original needs no mirror.
-	if mirror = getIntactRecords(mirror); len(mirror) == 0 {
+func (d *Disk) repairManifest(path string) error {
+	mirror, _ := host.ReadFile(d.FS, path+mirrorExtension) // An intact original needs no mirror.
+	mirror = getIntactRecords(mirror)
+	if len(mirror) == 0 {
 		return nil
 	}
 	var content []byte
-	isLasting, err := s.readErrors.RepeatRead(s.disk, s.directory, func() (err error) {
-		content, err = host.ReadFile(s.disk, path)
+	isLasting, err := d.readErrors.RepeatRead(d.FS, d.getProbeDirectory(), func() (err error) {
+		content, err = host.ReadFile(d.FS, path)
 		return err
 	})
 	if !isLasting && (err != nil || bytes.HasPrefix(content, mirror)) {
 		return err
 	}
-	s.logger.Warn("restoring a damaged file of the Raft store from its mirror; check the disk", "path", path)
-	return host.WriteFile(s.disk, path, slices.Concat(mirror, content[min(len(mirror), len(content)):]))
+	d.logger.Warn("restoring a damaged file of the Raft store from its mirror; check the disk", "path", path)
+	return host.WriteFile(d.FS, path, slices.Concat(mirror, content[min(len(mirror), len(content)):]))
 }
 
 // getIntactRecords returns the prefix of a MANIFEST's content before its first damaged or partial record.

@@ -1,4 +1,4 @@
-package consensus
+package pebblefs
 
 import (
 	"errors"
@@ -13,7 +13,8 @@ import (
 	"flowdedup/internal/platform/host"
 )
 
-func isTableFile(name string) bool { return path.Ext(name) == ".sst" || path.Ext(name) == ".blob" }
+// IsTableFile reports whether name is that of a table or a blob file.
+func IsTableFile(name string) bool { return path.Ext(name) == ".sst" || path.Ext(name) == ".blob" }
 
 func isManifestFile(name string) bool {
 	return strings.HasPrefix(name, "MANIFEST-") && path.Ext(name) == ""
@@ -23,14 +24,14 @@ func isManifestFile(name string) bool {
 // would pass either on to a reader, which would retry for ever.
 type readGuard struct {
 	vfs.File
-	store *store
-	name  string
+	disk *Disk
+	name string
 }
 
 func (f readGuard) ReadAt(destination []byte, offset int64) (int, error) {
 	size, err := f.repeatRead(func() (int, error) { return f.File.ReadAt(destination, offset) })
-	if errors.Is(err, io.EOF) && size < len(destination) && isTableFile(f.name) {
-		err = f.store.reportCorruption(fmt.Errorf("%s ends before offset %d", f.name, offset+int64(len(destination))))
+	if errors.Is(err, io.EOF) && size < len(destination) && IsTableFile(f.name) {
+		err = f.disk.reportCorruption(fmt.Errorf("%s ends before offset %d", f.name, offset+int64(len(destination))))
 	}
 	return size, err
 }
@@ -46,18 +47,18 @@ func (f readGuard) Read(destination []byte) (int, error) {
 }
 
 func (f readGuard) repeatRead(read func() (int, error)) (size int, err error) {
-	isLasting, err := f.store.readErrors.RepeatRead(f.store.disk, f.store.directory, func() (err error) {
+	isLasting, err := f.disk.readErrors.RepeatRead(f.disk.FS, f.disk.getProbeDirectory(), func() (err error) {
 		size, err = read()
 		return err
 	})
 	if isLasting {
-		err = f.store.reportCorruption(err)
+		err = f.disk.reportCorruption(err)
 	}
 	return size, err
 }
 
 // reportCorruption fails the store. The result does not wrap cause, or Pebble would recognize it and might panic.
-func (s *store) reportCorruption(cause error) error {
-	_ = s.recordFailure(errors.Join(pebble.ErrCorruption, cause))
+func (d *Disk) reportCorruption(cause error) error {
+	_ = d.recordFailure(errors.Join(pebble.ErrCorruption, cause))
 	return errors.New(cause.Error())
 }
