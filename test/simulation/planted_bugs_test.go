@@ -99,13 +99,13 @@ func listPlantedBugs() []plantedBug {
 		},
 		{
 			name:            "acknowledging a Raft entry before the fsync of its traces",
-			change:          replaceText("internal/cluster/consensus/row_files.go", "f.output.SyncData()", "error(nil)"),
+			change:          replaceText("internal/cluster/raftstore/row_files.go", "f.output.SyncData()", "error(nil)"),
 			expectedFailure: "^durability: .* has lost bytes of a file of traces",
 		},
 		{
 			name: "a snapshot without the files of traces",
 			change: replaceText("internal/cluster/consensus/snapshot.go",
-				"o.offerAttachedRows(ctx, reader)", "error(nil)"),
+				"o.offerAttachedRows(ctx, g.newLocationReader(source))", "error(nil)"),
 			expectedFailure: "malformed",
 		},
 		{

@@ -7,30 +7,30 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/priority"
 )
 
 func (g *Group) runMachineTasks(tasks []func() error) {
 	for _, task := range tasks {
-		if g.service.lifetime.Err() != nil || g.service.store.getFailure() != nil {
+		if g.service.lifetime.Err() != nil || g.service.store.GetFailure() != nil {
 			return
 		}
 		if err := task(); err != nil {
-			_ = g.service.store.recordFailure(fmt.Errorf("group %d: %w", g.id, err))
+			_ = g.service.store.RecordFailure(fmt.Errorf("group %d: %w", g.id, err))
 		}
 	}
 }
 
 // loadState switches the state machine to the generation of record, which is durable, and deletes
 // the older generations and the attached rows that it does not need.
-func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error) {
-	database := g.service.store.database
-	applied, err := readAppliedPosition(database, g.id, record.Generation)
+func (g *Group) loadState(record raftstore.Record) (appliedIndex uint64, err error) {
+	database := g.service.store.GetDatabase()
+	applied, err := raftstore.ReadAppliedPosition(database, g.id, record.Generation)
 	if err != nil {
 		return 0, err
 	}
-	deletedRowsEnd, err := (&Reader{source: database}).Get(makeDeletedRowsKey(g.id, record.Generation))
+	deletions, err := g.service.store.ReadRowDeletions(g.id, record.Generation)
 	if err != nil {
 		return 0, err
 	}
@@ -38,21 +38,28 @@ func (g *Group) loadState(record replicaRecord) (appliedIndex uint64, err error)
 	if err := g.machine.Load(g.newReader(database, record.Generation)); err != nil {
 		return 0, fmt.Errorf("load state: %w", err)
 	}
-	if appliedIndex = max(applied.Index, record.Truncated.Index); appliedIndex > 0 {
+	appliedIndex = max(applied.Index, record.Truncated.Index)
+	if appliedIndex > 0 {
 		g.loadedGeneration.Store(&record.Generation)
 	}
-	if g.deletedRowsEnd.Store(nil); deletedRowsEnd != nil {
-		g.deletedRowsEnd.Store(&deletedRowsEnd)
+	g.deletedRowsEnd.Store(nil)
+	g.appliedIndex.Store(appliedIndex)
+	if record.IsRemoved && deletions.End == nil {
+		g.queueRowDeletion(nil)
 	}
-	if g.appliedIndex.Store(appliedIndex); deletedRowsEnd != nil || record.IsRemoved {
-		g.queueRowDeletion(deletedRowsEnd)
+	g.deleteRows(deletions)
+	return appliedIndex, g.service.store.DeleteOlderStates(g.id, record.Generation)
+}
+
+// DeleteRows starts the deletions, whose commands are applied.
+func (g *Group) deleteRows(deletions raftstore.RowDeletions) {
+	if deletions.End != nil {
+		g.deletedRowsEnd.Store(&deletions.End)
+		g.queueRowDeletion(deletions.End)
 	}
-	if err := g.resumeRowDiscards(record.Generation); err != nil {
-		return 0, err
+	if len(deletions.Prefixes) > 0 {
+		g.rowDiscards.pushItems(deletions.Prefixes...)
 	}
-	batch := &Batch{writes: database.NewBatch()}
-	batch.DeleteRange(makeStatePrefix(g.id, 0), makeStatePrefix(g.id, record.Generation))
-	return appliedIndex, g.service.store.commitBatch(batch, pebble.NoSync)
 }
 
 // getGate returns nil for the metadata group, because failover waits for it.
@@ -68,46 +75,38 @@ func (g *Group) getGate() *priority.Gate {
 func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (results []any, err error) {
 	size := 0
 	for _, entry := range entries {
-		command, _ := getCommand(entry) // executeEntries reports the error.
+		command, _ := raftstore.GetCommand(entry) // executeEntries reports the error.
 		size += len(command)
 	}
-	writes := g.service.store.database.NewIndexedBatchWithSize(getBatchCapacity(size))
-	batch := &Batch{Reader: *g.newReader(writes, generation), writes: writes}
-	batch.recoverRow = g.waitForRow
-	defer g.rowFiles.pinFiles()()
-	if results, err = executeEntries(g.machine, batch, g.id, generation, entries); err != nil {
+	writes := g.service.store.NewApplyBatch(size)
+	batch := raftstore.NewStateBatch(writes, g.rowFiles, generation, g.getGate(), g.waitForRow)
+	defer g.rowFiles.PinFiles()()
+	if results, err = executeEntries(g.machine, batch, entries); err != nil {
 		// Only a snapshot can replace an entry that needs a row which was deleted early or is lost.
-		if len(results) < len(entries) && batch.hasMissingRow && g.isAppliedElsewhere(entries[len(results)].GetIndex()) {
+		if len(results) < len(entries) && raftstore.HasMissedRow(batch) &&
+			g.isAppliedElsewhere(entries[len(results)].GetIndex()) {
 			err = fmt.Errorf("%w: %w", errReplicaDiscarded, err)
 		}
 		return nil, err
 	}
-	if err := g.service.store.commitBatch(batch, pebble.NoSync); err != nil {
+	if err := g.service.store.CommitBatch(batch, pebble.NoSync); err != nil {
 		return nil, err
 	}
-	if len(batch.discardedPrefixes) > 0 {
-		g.rowDiscards.pushItems(batch.discardedPrefixes...)
-	}
 	g.appliedIndex.Store(entries[len(entries)-1].GetIndex())
-	if batch.deletedRowsEnd != nil {
-		g.deletedRowsEnd.Store(new(batch.deletedRowsEnd))
-		g.queueRowDeletion(batch.deletedRowsEnd)
-	}
+	g.deleteRows(raftstore.GetRowDeletions(batch))
 	return results, nil
 }
 
 // executeEntries writes the effects of entries and the applied position to batch. After an error, results covers the
 // entries before the one that failed.
-func executeEntries(
-	machine StateMachine, batch *Batch, group GroupID, generation uint32, entries []*raftpb.Entry,
-) (results []any, err error) {
+func executeEntries(machine StateMachine, batch *Batch, entries []*raftpb.Entry) (results []any, err error) {
 	results = make([]any, len(entries))
 	needsFlush := false
 	for offset, entry := range entries {
-		command, err := getCommand(entry)
+		command, err := raftstore.GetCommand(entry)
 		switch {
 		case err != nil:
-		case getKind(entry) == lossEntry:
+		case raftstore.GetKind(entry) == raftstore.LossEntry:
 			err = machine.ApplyLoss(batch)
 		case len(command) > 0:
 			results[offset], err = machine.Apply(batch, command)
@@ -124,12 +123,7 @@ func executeEntries(
 			return results, fmt.Errorf("flush state at entry %d: %w", last.GetIndex(), err)
 		}
 	}
-	applied := logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
-	batch.recordError(batch.writes.Set(makeAppliedKey(group, generation), codec.Encode(applied), nil))
-	if batch.deletedRowsEnd != nil {
-		batch.recordError(batch.writes.Set(makeDeletedRowsKey(group, generation), batch.deletedRowsEnd, nil))
-	}
-	batch.writeDiscardedPrefixes(group, generation)
+	raftstore.FinishApply(batch, raftstore.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 	return results, nil
 }
 
@@ -141,7 +135,7 @@ func (r *replica) queueApply(message *raftpb.Message) {
 		if r.leadership != nil {
 			replies[offset] = r.leadership.takeReply(entry)
 		}
-		if getKind(entry) == membershipEntry {
+		if raftstore.GetKind(entry) == raftstore.MembershipEntry {
 			r.applyMembership(decodeMembershipEntry(entry))
 		}
 	}
@@ -185,12 +179,12 @@ func (r *replica) applyOrDiscard(generation uint32, entries []*raftpb.Entry) ([]
 
 // applyMembership adopts next, unless a restart, a snapshot or a forced reconfiguration has already
 // provided a newer version.
-func (r *replica) applyMembership(next membership) {
+func (r *replica) applyMembership(next raftstore.Membership) {
 	record := &r.group.record
 	if next.Version <= record.Membership.Version {
 		return
 	}
-	for _, change := range record.Membership.listChanges(next) {
+	for _, change := range record.Membership.ListChanges(next) {
 		r.node.ApplyConfChange(change)
 	}
 	record.Membership = next

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -76,22 +77,23 @@ func (p probeResults) hasQuarantineAhead() bool {
 	voters := p.includeQuarantines().listVoters()
 	quarantinedLast := voters.findMostAdvanced().Last
 	intact := slices.DeleteFunc(voters, func(response *probeResponse) bool { return response.Quarantined != nil })
-	return quarantinedLast.compare(intact.findMostAdvanced().Last) > 0
+	return quarantinedLast.Compare(intact.findMostAdvanced().Last) > 0
 }
 
 // mayLackQuarantinedEntries reports whether a quarantined store may hold a committed entry that no intact log has. A
 // quarantined log whose end is unreadable can do so unless a quorum of the voters has logs with known ends.
 func (p probeResults) mayLackQuarantinedEntries() bool {
 	results := p.includeQuarantines()
-	hasKnownEnd := func(voter member) bool {
+	hasKnownEnd := func(voter raftstore.Member) bool {
 		response := results.getResponse(voter.Node)
 		return response != nil && response.Record.ID == voter.ID && response.Last.Index > 0
 	}
-	hasUnreadableEnd := func(m member) bool {
+	hasUnreadableEnd := func(m raftstore.Member) bool {
 		response := results.getResponse(m.Node)
-		return m.isVoter() && response != nil && response.HasQuarantine && !hasKnownEnd(m)
+		return m.IsVoter() && response != nil && response.HasQuarantine && !hasKnownEnd(m)
 	}
-	return p.hasQuarantineAhead() || slices.ContainsFunc(results.listMemberships(), func(candidate membership) bool {
-		return slices.ContainsFunc(candidate.Members, hasUnreadableEnd) && !candidate.hasQuorum(hasKnownEnd)
-	})
+	lacksQuorum := func(candidate raftstore.Membership) bool {
+		return slices.ContainsFunc(candidate.Members, hasUnreadableEnd) && !candidate.HasQuorum(hasKnownEnd)
+	}
+	return p.hasQuarantineAhead() || slices.ContainsFunc(results.listMemberships(), lacksQuorum)
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -31,14 +32,14 @@ type copyRequest struct {
 	From                  model.NodeID
 	SourceID, RecipientID uint64
 	// Last and Commit describe the recipient's log.
-	Last   logPosition
+	Last   raftstore.Position
 	Commit uint64
 }
 
 // requestLogCopy asks source for its log if that is more advanced and this replica has no leader.
 func (r *replica) requestLogCopy(source *probeResponse) {
 	s, last := r.service, r.log.getLastPosition()
-	if r.leaderID != 0 || source.Last.compare(last) <= 0 {
+	if r.leaderID != 0 || source.Last.Compare(last) <= 0 {
 		return
 	}
 	request := &copyRequest{
@@ -122,9 +123,9 @@ func (o *outgoingTransfer) sendCopyMessage(ctx context.Context) (sentIndex uint6
 }
 
 // acceptCopyMessage rewrites message, from a voter whose log ends at sourceLast, for receiveMessage.
-func (r *replica) acceptCopyMessage(message *raftpb.Message, sourceLast logPosition) error {
+func (r *replica) acceptCopyMessage(message *raftpb.Message, sourceLast raftstore.Position) error {
 	r.processReady()
-	if r.leaderID != 0 || sourceLast.compare(r.log.getLastPosition()) <= 0 {
+	if r.leaderID != 0 || sourceLast.Compare(r.log.getLastPosition()) <= 0 {
 		return errCopyNotNeeded
 	}
 	// The copy may replace uncommitted entries that were acknowledged in followedTerm, whose leader would

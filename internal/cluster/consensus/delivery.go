@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
@@ -45,7 +46,7 @@ type delivery struct {
 	// Chunk, if set, belongs to the only message, a MsgSnap.
 	Chunk *snapshotChunk `cbor:",omitempty"`
 	// SourceLast, if set, is the sender's last log position, and the only message is part of a log copy.
-	SourceLast *logPosition `cbor:",omitempty"`
+	SourceLast *raftstore.Position `cbor:",omitempty"`
 	// ReadsWriteDelay is false for an earlier release, which takes every replica that responds for active.
 	ReadsWriteDelay bool `cbor:",omitempty"`
 	// HasEntryKinds is false if the entries have format version 5.
@@ -224,7 +225,7 @@ func (s *Service) sendDelivery(
 		if err != nil {
 			return nil, err
 		}
-		if s.store.space.recordReport(peer.node, response.Space); response.FencingToken == request.FencingToken {
+		if s.space.recordReport(peer.node, response.Space); response.FencingToken == request.FencingToken {
 			return response, nil
 		}
 		peer.outgoingToken.Store(response.FencingToken)
@@ -244,7 +245,7 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 	}
 	return callEventLoop(ctx, s, func(reply func(*deliveryResponse, error)) {
 		peer := s.getPeer(request.From)
-		response := &deliveryResponse{FencingToken: peer.incomingToken, Space: s.store.space.getReportedSpace()}
+		response := &deliveryResponse{FencingToken: peer.incomingToken, Space: s.space.getReportedSpace()}
 		if request.FencingToken != peer.incomingToken {
 			reply(response, nil)
 			return
@@ -277,7 +278,7 @@ func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, re
 	}
 	// A snapshot of several chunks takes much space beside the state that it replaces.
 	if chunk := request.Chunk; r.group.id != MetadataGroup && chunk != nil && !chunk.IsLast && len(chunk.rows) > 0 &&
-		s.store.space.getOwnSpace().IsExhausted {
+		s.store.IsExhausted() {
 		reply(nil, errNoSpaceForSnapshot)
 		return
 	}
@@ -329,11 +330,11 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 func (s *Service) resolveRecipient(id GroupID, request *delivery, message *raftpb.Message) *replica {
 	group := s.startedGroups[id]
 	// Removed replicas that were restored together can elect a leader, whose IDs and terms collide with the group's.
-	if group == nil || group.replica != nil && group.record.Membership.hasRemoved(message.GetFrom()) {
+	if group == nil || group.replica != nil && group.record.Membership.HasRemoved(message.GetFrom()) {
 		return nil
 	}
 	if message.GetTo() > group.record.ID {
-		group.resetReplica(replicaRecord{ID: message.GetTo()})
+		group.resetReplica(raftstore.Record{ID: message.GetTo()})
 	}
 	r := group.replica
 	if r == nil || r.id != message.GetTo() {

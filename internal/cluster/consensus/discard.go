@@ -27,12 +27,7 @@ func (g *Group) discardReplica(cause error) {
 		"group", g.id, "error", cause)
 	g.service.fencingEpoch.Add(1)
 	g.mayHaveHistory = true
-	g.resetReplica(g.record.getEmptySuccessor())
-}
-
-// getEmptySuccessor returns the record of the same replica after the loss of its log and its state.
-func (r *replicaRecord) getEmptySuccessor() replicaRecord {
-	return replicaRecord{FormatVersion: formatVersion, ID: r.ID, Generation: r.Generation + 2}
+	g.resetReplica(g.record.GetEmptySuccessor())
 }
 
 // isAppliedElsewhere reports whether a reachable member has applied the entry at index.

@@ -2,11 +2,11 @@ package consensus
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -22,21 +22,7 @@ const (
 	spaceAmplification = 8
 	// spaceReportLifetime is the time after which a silent peer no longer counts as having space.
 	spaceReportLifetime = 3 * time.Second
-	// The disk is measured again after writes of 1/measurementsPerFreeSpace of its free space, or of minMeasuredSize.
-	measurementsPerFreeSpace = 16
-	minMeasuredSize          = 256 << 10
 )
-
-// DiskSpace describes a node's disk.
-type DiskSpace struct {
-	// FreeBytes is the space that Group.ProposeWithRows may use. It may be negative.
-	FreeBytes int64
-	// IsExhausted is true if the node has used up a part of the reserve beyond FreeBytes too. The shards that have a
-	// majority without it then send it no entries, and it catches up later.
-	IsExhausted bool
-	// NeedsCompaction is true if deleted rows must be removed from the disk at once.
-	NeedsCompaction bool
-}
 
 // reportedSpace is the part of DiskSpace that peers learn. Its zero value is a disk without a limit.
 type reportedSpace struct {
@@ -51,14 +37,11 @@ type spaceReport struct {
 	receivedAt time.Time
 }
 
-// spaceTracker is safe for concurrent use. Without its signals, it notifies nobody.
+// spaceTracker compares the disks of this node and of its peers. It is safe for concurrent use.
 type spaceTracker struct {
-	// own is nil for a disk without a limit.
-	own atomic.Pointer[DiskSpace]
+	store *raftstore.Store
 	// writeDelay is reportedSpace.WriteDelay at the last tick.
 	writeDelay atomic.Int64
-	// measured is notified after the store's size has been measured, and updated after own has been set.
-	measured, updated notify.Signal
 
 	mutex   sync.Mutex
 	reports map[model.NodeID]spaceReport
@@ -69,18 +52,15 @@ type spaceTracker struct {
 
 // SetDiskSpace replaces the last description of the node's disk. Until the first call, it has no limit.
 func (s *Service) SetDiskSpace(space DiskSpace) {
-	s.store.space.own.Store(&space)
-	s.store.space.applyChange(func() {})
-	if s.store.detectRowDeletion() || space.NeedsCompaction {
-		s.store.space.updated.NotifyOne()
-	}
+	s.store.SetDiskSpace(space)
+	s.space.applyChange(func() {})
 }
 
 // GetUnflushedBytes returns the size of the writes that a flush will put on the disk a second time.
-func (s *Service) GetUnflushedBytes() int64 { return s.store.unflushedBytes.Load() }
+func (s *Service) GetUnflushedBytes() int64 { return s.store.GetUnflushedBytes() }
 
 // WatchStoredBytes returns a channel that is ready when SetDiskSpace is due because GetStoredBytes has changed.
-func (s *Service) WatchStoredBytes() <-chan struct{} { return s.store.space.measured }
+func (s *Service) WatchStoredBytes() <-chan struct{} { return s.store.WatchStoredBytes() }
 
 func (t *spaceTracker) applyChange(change func()) {
 	t.mutex.Lock()
@@ -89,16 +69,9 @@ func (t *spaceTracker) applyChange(change func()) {
 	t.changed.NotifyAll()
 }
 
-func (t *spaceTracker) getOwnSpace() DiskSpace {
-	if own := t.own.Load(); own != nil {
-		return *own
-	}
-	return DiskSpace{FreeBytes: math.MaxInt64}
-}
-
 func (t *spaceTracker) getReportedSpace() reportedSpace {
 	space := reportedSpace{WriteDelay: time.Duration(t.writeDelay.Load())}
-	if own := t.own.Load(); own != nil {
+	if own, isLimited := t.store.LookUpDiskSpace(); isLimited {
 		space.FreeBytes, space.IsExhausted = &own.FreeBytes, own.IsExhausted
 	}
 	return space
@@ -125,11 +98,6 @@ func (t *spaceTracker) hasMajority(status GroupStatus, isFit func(reportedSpace)
 	return 2*fitCount > voterCount
 }
 
-// isMeasurementDue reports whether writtenBytes could have used a noticeable part of the free space.
-func (t *spaceTracker) isMeasurementDue(writtenBytes int64) bool {
-	return writtenBytes >= max(t.getOwnSpace().FreeBytes/measurementsPerFreeSpace, minMeasuredSize)
-}
-
 // tryReserve counts a proposal of size bytes if the leader and a majority of the voters in status have space.
 // Otherwise it returns a channel to wait for.
 func (t *spaceTracker) tryReserve(status GroupStatus, size int64) (changed <-chan struct{}) {
@@ -147,7 +115,7 @@ func (t *spaceTracker) tryReserve(status GroupStatus, size int64) (changed <-cha
 
 // reserveSpace waits until the group has disk space for a command of size bytes. release must follow the proposal.
 func (g *Group) reserveSpace(ctx context.Context, size int64) (release func(), err error) {
-	space := &g.service.store.space
+	space := g.service.space
 	for size > maxUncheckedSize {
 		changed := space.tryReserve(g.GetStatus(), size)
 		if changed == nil {
@@ -166,7 +134,7 @@ func (r *replica) isPausedForSpace(id uint64) bool {
 	if r.group.id == MetadataGroup {
 		return false
 	}
-	space := &r.service.store.space
+	space := r.service.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()
 	return space.reports[r.getPeer(id).node].IsExhausted &&

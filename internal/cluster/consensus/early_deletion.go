@@ -38,7 +38,7 @@ func (l *leadership) sendEarlyDeletions() {
 	for _, m := range r.group.record.Membership.Members {
 		state := &l.getFollower(m.ID).earlyDeletion
 		if state.delayTicks--; end == nil || m.ID == r.id || state.delayTicks > 0 ||
-			bytes.Equal(state.confirmedEnd, *end) || !s.store.space.isPeerExhausted(m.Node) {
+			bytes.Equal(state.confirmedEnd, *end) || !s.space.isPeerExhausted(m.Node) {
 			continue
 		}
 		state.delayTicks = earlyDeletionRetryTicks

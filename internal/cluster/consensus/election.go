@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -42,7 +43,7 @@ func (t *electionTimer) resetWithOffset(offsetTicks int) {
 // repeatedly. These differ for up to five members, and by three ticks for three, whose timers can start a tick apart.
 func (r *replica) getRetryOffset() int {
 	members := r.group.record.Membership.Members
-	index := slices.IndexFunc(members, func(listed member) bool { return listed.ID == r.id })
+	index := slices.IndexFunc(members, func(listed raftstore.Member) bool { return listed.ID == r.id })
 	rank := (r.group.record.Term + uint64(index+1)) % uint64(max(len(members), 1))
 	return 3 * int(rank) % (electionTicks + 1)
 }
@@ -94,8 +95,8 @@ func (r *replica) replaceDownLeader() {
 		// All followers receive a placement at once, and would split their votes.
 		r.handoverDeadline = time.Now().Add(handoverTimeout + rand.N(handoverTimeout))
 	}
-	isLive := func(voter member) bool { return !r.isDown(voter.Node) }
-	if time.Now().Before(r.handoverDeadline) || !r.group.record.Membership.hasQuorum(isLive) {
+	isLive := func(voter raftstore.Member) bool { return !r.isDown(voter.Node) }
+	if time.Now().Before(r.handoverDeadline) || !r.group.record.Membership.HasQuorum(isLive) {
 		r.node.TransferLeader(r.id)
 		return
 	}

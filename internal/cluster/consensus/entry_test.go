@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"flowdedup/internal/cluster/raftstore"
+
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,20 +26,24 @@ func TestRaftCopiesAProposedEntry(t *testing.T) {
 	require.NoError(t, node.Campaign())
 	node.Advance(node.Ready())
 
-	entry := newEntry(commandEntry, []byte("command"))
+	entry := raftstore.NewEntry(raftstore.CommandEntry, []byte("command"))
 	require.True(t, (&leadership{replica: &replica{id: 1, node: node}}).proposeEntries(entry))
 	clear(entry.Data)
 	entries := node.Ready().Entries
-	require.Equal(t, "command", string(getPayload(entries[len(entries)-1])))
+	require.Equal(t, "command", string(raftstore.GetPayload(entries[len(entries)-1])))
 }
 
 func TestEntriesCrossTheNetworkInBothFormats(t *testing.T) {
-	payloads := map[entryKind]string{commandEntry: "a\x03", membershipEntry: "b", lossEntry: "", attachedEntry: "\x00c"}
+	payloads := map[raftstore.EntryKind]string{
+		raftstore.CommandEntry: "a\x03", raftstore.MembershipEntry: "b",
+		raftstore.LossEntry: "", raftstore.AttachedEntry: "\x00c",
+	}
 	for kind, payload := range payloads {
 		for _, hasEntryKinds := range []bool{false, true} {
 			sent := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(2)), Commit: new(uint64(6))}
 			sent.Entries = []*raftpb.Entry{
-				copyEntry(logPosition{2, 7}, kind, []byte(payload)), copyEntry(logPosition{2, 8}, commandEntry, nil),
+				raftstore.CopyEntry(raftstore.Position{Term: 2, Index: 7}, kind, []byte(payload)),
+				raftstore.CopyEntry(raftstore.Position{Term: 2, Index: 8}, raftstore.CommandEntry, nil),
 			}
 			request := &delivery{HasEntryKinds: hasEntryKinds}
 			request.Data = request.appendMessage(nil, envelope{}, sent)
@@ -53,8 +59,8 @@ func TestEntriesCrossTheNetworkInBothFormats(t *testing.T) {
 			received, err := request.decodeMessages()
 			require.NoError(t, err)
 			require.True(t, proto.Equal(sent, received[0]), "received %v", received[0])
-			require.Equal(t, kind, getKind(received[0].Entries[0]))
-			require.Equal(t, payload, string(getPayload(received[0].Entries[0])))
+			require.Equal(t, kind, raftstore.GetKind(received[0].Entries[0]))
+			require.Equal(t, payload, string(raftstore.GetPayload(received[0].Entries[0])))
 		}
 	}
 }

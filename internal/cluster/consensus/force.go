@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -98,8 +99,8 @@ func listAddresses(peers []Peer) (addresses []string) {
 
 // hasCurrentQuorum reports whether the responding replicas can elect a leader in every possible membership.
 func (p probeResults) hasCurrentQuorum() bool {
-	return !slices.ContainsFunc(p.listMemberships(), func(candidate membership) bool {
-		return !candidate.hasQuorum(func(voter member) bool {
+	return !slices.ContainsFunc(p.listMemberships(), func(candidate raftstore.Membership) bool {
+		return !candidate.HasQuorum(func(voter raftstore.Member) bool {
 			response := p.getResponse(voter.Node)
 			return response != nil && response.Record.ID == voter.ID && response.IsCurrent
 		})
@@ -110,7 +111,7 @@ func (p probeResults) hasCurrentQuorum() bool {
 func (p probeResults) selectSurvivor() *probeResponse {
 	newest := p.getMembership()
 	candidates := slices.DeleteFunc(slices.Clone(p), func(response *probeResponse) bool {
-		return response.Last.Index == 0 || newest.hasRemoved(response.Record.ID)
+		return response.Last.Index == 0 || newest.HasRemoved(response.Record.ID)
 	})
 	if len(candidates) == 0 {
 		candidates = p
@@ -136,31 +137,33 @@ func (s *Service) handleForce(ctx context.Context, request *forceRequest) (*tran
 // forceSingleVoter commits the whole local log and a loss entry, under a membership of this node alone.
 func (g *Group) forceSingleVoter(version uint64) {
 	config, record := g.service.config, g.record
-	var last logPosition
+	var last raftstore.Position
 	if g.replica != nil {
 		last = g.replica.log.getLastPosition()
 	}
 	if last.Index == 0 {
-		last = getFoundingPosition()
+		last = raftstore.GetFoundingPosition()
 		record.Truncated = last
 	}
 	config.Logger.Warn("forcing Raft reconfiguration; entries after last_index may be lost",
 		"group", g.id, "last_index", last.Index)
 	local := Peer{Node: config.Process.Node, StoreID: config.Process.StoreID, Address: config.Address}
-	record = replicaRecord{
-		ID: version, Membership: membership{Version: version, Members: []member{{ID: version, Peer: local}}},
+	members := []raftstore.Member{{ID: version, Peer: local}}
+	record = raftstore.Record{
+		ID: version, Membership: raftstore.Membership{Version: version, Members: members},
 		Term: max(record.Term, last.Term) + 1, Commit: last.Index + 1,
 		Truncated: record.Truncated, Generation: record.Generation,
 	}
-	entries := []*raftpb.Entry{copyEntry(logPosition{record.Term, record.Commit}, lossEntry, nil)}
+	position := raftstore.Position{Term: record.Term, Index: record.Commit}
+	entries := []*raftpb.Entry{raftstore.CopyEntry(position, raftstore.LossEntry, nil)}
 	if builder, isBuilder := g.machine.(LossCommandBuilder); isBuilder {
 		record.Commit++
-		position := logPosition{record.Term, record.Commit}
-		entries = append(entries, copyEntry(position, commandEntry, builder.BuildLossCommand()))
+		position.Index++
+		entries = append(entries, raftstore.CopyEntry(position, raftstore.CommandEntry, builder.BuildLossCommand()))
 	}
 	g.restartReplica(record, func(batch *Batch) {
 		for _, entry := range entries {
-			g.writeEntry(batch, entry)
+			g.rowFiles.WriteEntry(batch, entry)
 		}
 	})
 	g.replica.validation.isExempt = true

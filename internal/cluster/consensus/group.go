@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/notify"
 
@@ -25,8 +26,8 @@ type Group struct {
 	// machineTasks serializes the calls of machine.
 	machineTasks   *workQueue[func() error]
 	proposalBudget *semaphore.Weighted
-	rowFiles       *rowFiles
-	fileRemovals   *workQueue[rowFile]
+	rowFiles       *raftstore.RowFiles
+	fileRemovals   *workQueue[raftstore.RowFile]
 	rowDiscards    *workQueue[[]byte]
 	damage         damageSet
 	writtenRepairs *workQueue[rowRepair]
@@ -47,13 +48,13 @@ type Group struct {
 	// The event loop owns the remaining fields.
 	placement Placement
 	// record is zero if this node has never had a replica.
-	record  replicaRecord
+	record  raftstore.Record
 	replica *replica
 	// mayHaveHistory is true if this process has found a replica on its disk, or has been asked about one for a forced
 	// reconfiguration.
 	mayHaveHistory bool
 	// quarantined is nil unless this node's last log is in a quarantined database.
-	quarantined *quarantinedReplica
+	quarantined *raftstore.QuarantinedReplica
 	// isMergePending is true from a start with a quarantined log until its merge has failed for lack of intact data.
 	isMergePending bool
 	// isMerging is true while the next state generation belongs to a replicaMerge.
@@ -63,14 +64,14 @@ type Group struct {
 func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 	g := &Group{
 		service: service, id: id, machine: machine,
-		proposalBudget: semaphore.NewWeighted(maxProposedBytes), rowFiles: service.store.getRowFiles(id),
+		proposalBudget: semaphore.NewWeighted(maxProposedBytes), rowFiles: service.store.GetRowFiles(id),
 	}
 	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
-	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.removeFiles)
+	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.RemoveFiles)
 	g.rowDiscards = newWorkQueue(&service.workers, g.discardRows)
 	g.writtenRepairs = newWorkQueue(&service.workers, g.verifyRepairs)
 	g.status.Store(&GroupStatus{Group: id})
-	g.damage.needsVerification = g.rowFiles.hasShortFile
+	g.damage.needsVerification = g.rowFiles.WasTruncated()
 	return g
 }
 
@@ -80,7 +81,7 @@ func (g *Group) SetPlacement(placement Placement) { g.service.SetPlacement(g.id,
 // Propose replicates command and returns the result of applying it.
 // After an error other than ErrNotLeader the command may still be applied.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return g.proposeEntry(ctx, newEntry(commandEntry, bufferpool.Append(nil, command)))
+	return g.proposeEntry(ctx, raftstore.NewEntry(raftstore.CommandEntry, bufferpool.Append(nil, command)))
 }
 
 // ProposeWithRows is Propose with rows, which it consumes. If command is empty, the result is nil. MaxCommandSize
@@ -94,12 +95,12 @@ func (g *Group) ProposeWithRows(ctx context.Context, rows AttachedRows, command 
 	if rows.GetSize() == 0 {
 		return g.Propose(ctx, command)
 	}
-	return g.proposeEntry(ctx, rows.encodeEntry(command))
+	return g.proposeEntry(ctx, rows.EncodeEntry(command))
 }
 
 // proposeEntry recycles entry.Data once Raft has copied it.
 func (g *Group) proposeEntry(ctx context.Context, entry *raftpb.Entry) (any, error) {
-	if size := len(getPayload(entry)); size == 0 || size > MaxCommandSize {
+	if size := len(raftstore.GetPayload(entry)); size == 0 || size > MaxCommandSize {
 		return nil, fmt.Errorf("command size %d is not between 1 and %d bytes", size, MaxCommandSize)
 	}
 	size := getEntrySize(entry)
@@ -156,7 +157,7 @@ func (g *Group) ReadLocal(read func(*Reader) error) error {
 }
 
 func (g *Group) readGeneration(generation *uint32, read func(*Reader) error) error {
-	defer g.rowFiles.pinFiles()()
+	defer g.rowFiles.PinFiles()()
 	return g.readUnpinned(generation, read)
 }
 
@@ -165,7 +166,7 @@ func (g *Group) readUnpinned(generation *uint32, read func(*Reader) error) error
 	if generation == nil {
 		return ErrNotLeader
 	}
-	return g.service.store.readSnapshot(func(source pebble.Reader) error {
+	return g.service.store.ReadSnapshot(func(source pebble.Reader) error {
 		// A generation is deleted only after it is unloaded, so source holds all of one that is still loaded.
 		if g.loadedGeneration.Load() != generation {
 			return ErrNotLeader
@@ -174,12 +175,9 @@ func (g *Group) readUnpinned(generation *uint32, read func(*Reader) error) error
 	})
 }
 
-// newReader returns the state machine's view of generation in source.
+// NewReader returns the state machine's view of generation in source.
 func (g *Group) newReader(source pebble.Reader, generation uint32) *Reader {
-	return &Reader{
-		source: source, prefix: makeMachinePrefix(g.id, generation), gate: g.getGate(),
-		rowFiles: g.rowFiles, recoverRow: g.recoverRow,
-	}
+	return raftstore.NewStateReader(source, g.rowFiles, generation, g.getGate(), g.recoverRow)
 }
 
 // RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier

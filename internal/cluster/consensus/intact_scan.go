@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"flowdedup/internal/cluster/raftstore"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -11,7 +13,7 @@ var errIntactReplicaChanged = errors.New("the intact replica has changed since t
 
 // scanIntactReplica serves a scan from the running replica, which does not change while its group has no leader.
 func (s *Service) scanIntactReplica(ctx context.Context, request *scanRequest) (*scanResponse, error) {
-	var record replicaRecord
+	var record raftstore.Record
 	group, err := callEventLoop(ctx, s, func(reply func(*Group, error)) {
 		group, err := s.getLoadedGroup(request.Group)
 		if err == nil {
@@ -22,15 +24,15 @@ func (s *Service) scanIntactReplica(ctx context.Context, request *scanRequest) (
 	if err != nil {
 		return nil, err
 	}
-	defer group.rowFiles.pinFiles()()
+	defer group.rowFiles.PinFiles()()
 	response := &scanResponse{}
-	// A batch cannot overlay a snapshot, so the scan reads the database, which readSnapshot keeps open.
-	return response, s.store.readSnapshot(func(pebble.Reader) error {
+	// A batch cannot overlay a snapshot, so the scan reads the database, which ReadSnapshot keeps open.
+	return response, s.store.ReadSnapshot(func(pebble.Reader) error {
 		replica, err := group.describeIntactReplica(record, request)
 		if err != nil {
 			return err
 		}
-		if err := group.scanDatabase(ctx, s.store.database, replica, request, response); err != nil {
+		if err := group.scanDatabase(ctx, s.store.GetDatabase(), replica, request, response); err != nil {
 			response.IsComplete, response.Failure = false, err.Error()
 		}
 		_, err = group.describeIntactReplica(record, request)
@@ -39,8 +41,10 @@ func (s *Service) scanIntactReplica(ctx context.Context, request *scanRequest) (
 }
 
 // describeIntactReplica fails unless the stored replica has the generation of record and the positions of request.
-func (g *Group) describeIntactReplica(record replicaRecord, request *scanRequest) (*quarantinedReplica, error) {
-	replica := describeReplica(g.service.store.database, g.id, record, databaseName)
+func (g *Group) describeIntactReplica(
+	record raftstore.Record, request *scanRequest,
+) (*raftstore.QuarantinedReplica, error) {
+	replica := raftstore.DescribeReplica(g.service.store.GetDatabase(), g.id, record, "")
 	generation := g.loadedGeneration.Load()
 	if generation == nil || *generation != record.Generation ||
 		replica == nil || replica.Last != request.Last || replica.Applied.Index != request.IntactAppliedIndex {

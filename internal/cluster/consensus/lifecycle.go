@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -33,29 +34,25 @@ func (g *Group) adoptPlacement() {
 	})
 	// A founder whose disk was rolled back founds the group again; validation treats that as any other
 	// rollback. A quarantined store may hold the group's last copy, which an empty group must not replace.
-	if isFounder && g.record.ID == 0 && !g.service.store.hasQuarantine {
-		founding := newFoundingMembership(g.placement.Founders)
-		g.resetReplica(replicaRecord{
-			ID: founding.getMemberOnNode(process.Node).ID, Membership: founding,
-			Term: 1, Commit: 1, Truncated: getFoundingPosition(),
+	if isFounder && g.record.ID == 0 && !g.service.store.HasQuarantine() {
+		founding := raftstore.NewFoundingMembership(g.placement.Founders)
+		g.resetReplica(raftstore.Record{
+			ID: founding.GetMemberOnNode(process.Node).ID, Membership: founding,
+			Term: 1, Commit: 1, Truncated: raftstore.GetFoundingPosition(),
 		})
 	}
 }
 
-// getFoundingPosition returns the position after which a founder's log starts. It is not zero, so that
-// every later replica begins with a snapshot, which includes the membership.
-func getFoundingPosition() logPosition { return logPosition{Term: 1, Index: 1} }
-
 // resetReplica deletes the log and the state, and continues with record.
-func (g *Group) resetReplica(record replicaRecord) {
+func (g *Group) resetReplica(record raftstore.Record) {
 	// The generation between the two may hold part of a snapshot.
 	record.Generation = g.record.Generation + 2
-	g.restartReplica(record, func(batch *Batch) { deleteLog(batch, g.id) })
+	g.restartReplica(record, func(batch *Batch) { raftstore.DeleteLog(batch, g.id) })
 }
 
 // restartReplica stops the current replica, stores record together with the optional write, and loads the
 // result from disk. Unless record is a tombstone, a new replica then validates it.
-func (g *Group) restartReplica(record replicaRecord, write func(*Batch)) {
+func (g *Group) restartReplica(record raftstore.Record, write func(*Batch)) {
 	g.stopReplica()
 	g.record, g.isMerging = record, false
 	r := &replica{

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
-	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -25,24 +25,28 @@ func (loadOnlyMachine) Load(*Reader) error { return nil }
 func TestRestartRecoversAppliedMembership(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		machine, logger := simhost.NewWorld(1).GetMachine("a").Start(), slog.New(slog.DiscardHandler)
-		founding := newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}})
-		applied := founding.removeNode("c")
-		proposed := applied.addLearner(Peer{Node: "d"}, 1)
-		stored := newStore(machine.Disk, "/raft", databaseName, logger)
-		require.NoError(t, stored.openDatabase())
-		batch := &Batch{writes: stored.database.NewBatch()}
-		for offset, next := range []membership{applied, proposed} {
-			entry := next.encodeEntry()
+		founding := raftstore.NewFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}})
+		applied := founding.RemoveNode("c")
+		proposed := applied.AddLearner(Peer{Node: "d"}, 1)
+		config := raftstore.Config{Disk: machine.Disk, Directory: "/raft", Logger: logger}
+		stored, _, err := raftstore.Open(t.Context(), config)
+		require.NoError(t, err)
+		batch, err := stored.NewLogBatch(0)
+		require.NoError(t, err)
+		for offset, next := range []raftstore.Membership{applied, proposed} {
+			entry := encodeMembershipEntry(next)
 			entry.Term, entry.Index = new(uint64(1)), new(uint64(2+offset))
-			(&Group{id: MetadataGroup}).writeEntry(batch, entry)
+			stored.GetRowFiles(MetadataGroup).WriteEntry(batch, entry)
 		}
-		batch.Set(makeAppliedKey(MetadataGroup, 0), codec.Encode(logPosition{Term: 1, Index: 2}))
-		batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{
-			FormatVersion: formatVersion, ID: 1, Term: 1, Commit: 2, Truncated: getFoundingPosition(),
+		raftstore.WriteRecord(batch, MetadataGroup, raftstore.Record{
+			ID: 1, Term: 1, Commit: 2, Truncated: raftstore.GetFoundingPosition(),
 			Membership: founding, Proposed: proposed, ProposedIndex: 3,
-		}))
-		require.NoError(t, stored.commitBatch(batch, pebble.Sync))
-		require.NoError(t, stored.close())
+		})
+		require.NoError(t, stored.CommitBatch(batch, pebble.Sync))
+		batch = raftstore.NewStateBatch(stored.NewApplyBatch(0), stored.GetRowFiles(MetadataGroup), 0, nil, nil)
+		raftstore.FinishApply(batch, raftstore.Position{Term: 1, Index: 2})
+		require.NoError(t, stored.CommitBatch(batch, pebble.Sync))
+		require.NoError(t, stored.Close())
 
 		peers := transport.New(machine.Network, logger)
 		defer peers.Close()

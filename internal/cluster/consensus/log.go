@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore"
+
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,12 +50,15 @@ type raftLog struct {
 
 // readLog indexes the stored entries after truncated. It also returns the membership of the last
 // configuration entry at or below appliedIndex, or the zero membership.
-func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raftLog, applied membership, err error) {
+func readLog(
+	group *Group, truncated raftstore.Position, appliedIndex uint64,
+) (log *raftLog, applied raftstore.Membership, err error) {
 	log = &raftLog{group: group, slots: []logSlot{{term: truncated.Term}}}
-	err = scanEntries(group.service.store.database, group.id, truncated.Index+1, func(entry *raftpb.Entry) bool {
+	database := group.service.store.GetDatabase()
+	err = raftstore.ScanEntries(database, group.id, truncated.Index+1, func(entry *raftpb.Entry) bool {
 		slot := log.appendSlot(entry)
-		slot.entry, slot.endOffset = nil, slot.endOffset+getDetachedSize(entry)
-		if getKind(entry) == membershipEntry && entry.GetIndex() <= appliedIndex {
+		slot.entry, slot.endOffset = nil, slot.endOffset+raftstore.GetDetachedSize(entry)
+		if raftstore.GetKind(entry) == raftstore.MembershipEntry && entry.GetIndex() <= appliedIndex {
 			applied = decodeMembershipEntry(entry)
 		}
 		return true
@@ -63,7 +68,9 @@ func readLog(group *Group, truncated logPosition, appliedIndex uint64) (log *raf
 	return log, applied, err
 }
 
-func getEntrySize(entry *raftpb.Entry) int64 { return int64(len(getPayload(entry))) + entryOverhead }
+func getEntrySize(entry *raftpb.Entry) int64 {
+	return int64(len(raftstore.GetPayload(entry))) + entryOverhead
+}
 
 func (l *raftLog) appendSlot(entry *raftpb.Entry) *logSlot {
 	endOffset := l.slots[len(l.slots)-1].endOffset + getEntrySize(entry)
@@ -75,9 +82,9 @@ func (l *raftLog) getTruncatedIndex() uint64 { return l.group.record.Truncated.I
 
 func (l *raftLog) getSlot(index uint64) *logSlot { return &l.slots[index-l.getTruncatedIndex()] }
 
-func (l *raftLog) getLastPosition() logPosition {
+func (l *raftLog) getLastPosition() raftstore.Position {
 	count := len(l.slots) - 1
-	return logPosition{Term: l.slots[count].term, Index: l.getTruncatedIndex() + uint64(count)}
+	return raftstore.Position{Term: l.slots[count].term, Index: l.getTruncatedIndex() + uint64(count)}
 }
 
 // getSizeAfter returns the total size of the entries above index.
@@ -92,11 +99,11 @@ func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
 	l.evictedIndex, l.durableIndex = min(l.evictedIndex, previousIndex), min(l.durableIndex, previousIndex)
 	record := &l.group.record
 	if record.ProposedIndex > previousIndex {
-		record.Proposed, record.ProposedIndex = membership{}, 0
+		record.Proposed, record.ProposedIndex = raftstore.Membership{}, 0
 	}
 	for _, entry := range entries {
 		l.appendSlot(entry)
-		if getKind(entry) == membershipEntry {
+		if raftstore.GetKind(entry) == raftstore.MembershipEntry {
 			record.Proposed, record.ProposedIndex = decodeMembershipEntry(entry), entry.GetIndex()
 		}
 	}
@@ -127,21 +134,21 @@ func (l *raftLog) evictEntries(appliedIndex uint64) {
 func (l *raftLog) truncateThrough(index uint64) {
 	l.slots = slices.Clone(l.slots[index-l.getTruncatedIndex():])
 	l.slots[0].entry = nil
-	l.group.record.Truncated = logPosition{Term: l.slots[0].term, Index: index}
+	l.group.record.Truncated = raftstore.Position{Term: l.slots[0].term, Index: index}
 	l.evictedIndex = max(l.evictedIndex, index)
 }
 
 // resetTo empties the log, which then continues after position.
-func (l *raftLog) resetTo(position logPosition) {
+func (l *raftLog) resetTo(position raftstore.Position) {
 	l.slots, l.evictedIndex, l.durableIndex = []logSlot{{term: position.Term}}, position.Index, position.Index
 	record := &l.group.record
-	record.Truncated, record.Proposed, record.ProposedIndex = position, membership{}, 0
+	record.Truncated, record.Proposed, record.ProposedIndex = position, raftstore.Membership{}, 0
 }
 
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	record := l.group.record
 	hardState := &raftpb.HardState{Term: &record.Term, Vote: &record.Vote, Commit: &record.Commit}
-	return hardState, record.Membership.getConfState(), nil
+	return hardState, record.Membership.GetConfState(), nil
 }
 
 func (l *raftLog) FirstIndex() (uint64, error) { return l.getTruncatedIndex() + 1, nil }
@@ -180,7 +187,8 @@ func (l *raftLog) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 }
 
 func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
-	checkLogRead(scanEntries(l.group.service.store.database, l.group.id, first, func(entry *raftpb.Entry) bool {
+	database := l.group.service.store.GetDatabase()
+	checkLogRead(raftstore.ScanEntries(database, l.group.id, first, func(entry *raftpb.Entry) bool {
 		entries = append(entries, entry)
 		return entry.GetIndex() < last
 	}))
@@ -192,20 +200,20 @@ func (l *raftLog) readEntries(first, last uint64) (entries []*raftpb.Entry) {
 
 // restoreRows reads the attached rows of entries. It returns false if a later command may have deleted one, so that
 // only a snapshot can replace the entry. Raft panics if it cannot read an entry that it does not know to be applied, so
-// such an entry becomes a withheldEntry instead, as does one with a damaged row. An entry that the state machine has
+// such an entry becomes a WithheldEntry instead, as does one with a damaged row. An entry that the state machine has
 // not applied can lack only rows that no command needs.
 func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 	g := l.group
-	defer g.rowFiles.pinFiles()()
-	state := g.newReader(g.service.store.database, g.record.Generation)
+	defer g.rowFiles.PinFiles()()
 	// The event loop never yields, and never waits for another node.
-	state.gate, state.recoverRow = nil, func(_ context.Context, key, _ []byte, cause error) ([]byte, error) {
+	recordDamage := func(_ context.Context, key, _ []byte, cause error) ([]byte, error) {
 		g.recordDamagedRow(key, cause)
 		return nil, cause
 	}
+	state := raftstore.NewStateReader(g.service.store.GetDatabase(), g.rowFiles, g.record.Generation, nil, recordDamage)
 	for _, entry := range entries {
-		isWhole, err := attachValues(state, entry)
-		isDamaged := errors.Is(err, errRowUnreadable)
+		isWhole, err := raftstore.AttachValues(state, entry)
+		isDamaged := errors.Is(err, raftstore.ErrRowUnreadable)
 		if !isDamaged {
 			checkLogRead(err)
 		}
@@ -213,7 +221,7 @@ func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 			return false
 		}
 		if isDamaged || !isWhole && entry.GetIndex() <= g.appliedIndex.Load() {
-			entry.Data = newEntry(withheldEntry, entry.Data[:len(entry.Data)-1]).Data
+			entry.Data = raftstore.NewEntry(raftstore.WithheldEntry, entry.Data[:len(entry.Data)-1]).Data
 		}
 	}
 	return true

@@ -2,12 +2,8 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
-
-	"flowdedup/internal/platform/notify"
 )
 
 // raftLogger implements raft.Logger. The library's information and warnings describe routine
@@ -32,35 +28,4 @@ func (l raftLogger) Infof(format string, values ...any) {
 	if l.logger.Enabled(context.Background(), slog.LevelDebug) {
 		l.logger.Debug(fmt.Sprintf(format, values...))
 	}
-}
-
-// pebbleLogger implements pebble.Logger. A fatal error fails the store instead of ending the process.
-type pebbleLogger struct {
-	raftLogger
-	store *store
-	// fatal is signalled after the store has failed.
-	fatal notify.Signal
-}
-
-// fatalError matches its cause only as a failed or full disk, neither of which quarantines the store.
-type fatalError struct {
-	message string
-	cause   error
-}
-
-func (e fatalError) Error() string { return e.message }
-
-func (e fatalError) Is(target error) bool {
-	return (target == syscall.EIO || target == syscall.ENOSPC) && errors.Is(e.cause, target)
-}
-
-func (l pebbleLogger) Fatalf(format string, values ...any) {
-	failure := fatalError{message: fmt.Sprintf(format, values...)}
-	for _, value := range values {
-		if cause, isError := value.(error); isError {
-			failure.cause = cause
-		}
-	}
-	_ = l.store.recordFailure(failure)
-	l.fatal.NotifyOne()
 }

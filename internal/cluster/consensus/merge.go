@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -30,7 +31,7 @@ type replicaMerge struct {
 	local   *probeResponse
 	sources probeResults
 	// record is that of the result. Every source's state is read at the position record.Truncated.
-	record replicaRecord
+	record raftstore.Record
 	// replays has an element for each source whose state is older.
 	replays map[model.NodeID]*stateReplay
 }
@@ -55,16 +56,18 @@ func (m *replicaMerge) rebuildReplica(ctx context.Context) error {
 		return fmt.Errorf("attached rows: %w", err)
 	}
 	writeRows := func(rows []byte) error {
-		return m.writeBatch(ctx, func(batch *Batch) { batch.setRows(makeStatePrefix(g.id, m.record.Generation), rows) })
+		prefix := raftstore.MakeStatePrefix(g.id, m.record.Generation)
+		return m.writeBatch(ctx, func(batch *Batch) { batch.SetRows(prefix, rows) })
 	}
-	if err := m.mergeRange(ctx, sources, stateKeyTag, writeRows); err != nil {
+	if err := m.mergeRange(ctx, sources, raftstore.StateKeyTag, writeRows); err != nil {
 		return fmt.Errorf("state: %w", err)
 	}
 	return m.runStep(ctx, func() {
 		g.service.config.Logger.Warn("restored a Raft replica from the quarantined ones",
 			"group", g.id, "last_index", m.local.Last.Index)
 		g.mayHaveHistory = true
-		g.restartReplica(m.record, func(batch *Batch) { batch.setRows(makeGroupKey(logKeyTag, g.id), tail) })
+		prefix := raftstore.MakeGroupKey(raftstore.LogKeyTag, g.id)
+		g.restartReplica(m.record, func(batch *Batch) { batch.SetRows(prefix, tail) })
 		g.damage.requestVerification()
 		g.service.damageFound.NotifyOne()
 	})
@@ -109,7 +112,7 @@ func (m *replicaMerge) writeBatch(ctx context.Context, write func(*Batch)) error
 func (m *replicaMerge) scanSource(
 	ctx context.Context, source *probeResponse, request scanRequest,
 ) (*scanResponse, error) {
-	if request.Group, request.Last = m.group.id, source.Last; request.Tag == stateKeyTag {
+	if request.Group, request.Last = m.group.id, source.Last; request.Tag == raftstore.StateKeyTag {
 		request.Replay = m.replays[source.Node]
 	}
 	if source.Quarantined == nil {
@@ -137,12 +140,13 @@ func (m *replicaMerge) readEntries(ctx context.Context, first, last uint64) (row
 				continue
 			}
 			response, err := m.scanSource(ctx, source, scanRequest{
-				Tag: logKeyTag, Lower: binary.BigEndian.AppendUint64(nil, first), Upper: binary.BigEndian.AppendUint64(nil, end+1),
+				Tag:   raftstore.LogKeyTag,
+				Lower: binary.BigEndian.AppendUint64(nil, first), Upper: binary.BigEndian.AppendUint64(nil, end+1),
 			})
 			if err != nil {
 				return nil, err
 			}
-			if entries, err := decodeEntries(response.Rows, first); err == nil {
+			if entries, err := raftstore.DecodeEntries(response.Rows, first); err == nil {
 				rows, first = append(rows, response.Rows...), first+uint64(len(entries))
 			}
 		}
@@ -195,7 +199,7 @@ func (m *replicaMerge) mergeRange(ctx context.Context, sources probeResults, tag
 			if !best.IsComplete && (result.IsComplete || bytes.Compare(result.lastKey, best.lastKey) > 0) {
 				best, result = result, best
 			}
-			if tag == stateKeyTag && !result.agreesWith(best) {
+			if tag == raftstore.StateKeyTag && !result.agreesWith(best) {
 				return fmt.Errorf("the replicas differ between the keys %x and %x", request.Lower, best.lastKey)
 			}
 		}
@@ -218,7 +222,7 @@ type scanResult struct {
 
 func decodeScanResult(response *scanResponse, group GroupID) (*scanResult, error) {
 	result := &scanResult{scanResponse: *response}
-	_, err := visitRows(response.Rows, func(key, value []byte, _ int) {
+	_, err := raftstore.VisitRows(response.Rows, func(key, value []byte, _ int) {
 		if group == MetadataGroup {
 			value = nil // Each replica compresses its own order of the maps.
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -100,7 +101,7 @@ func (g *Group) planMerge(results probeResults, desired []Peer) *replicaMerge {
 }
 
 // newMerge returns a merge at the highest applied position of sources.
-func (g *Group) newMerge(local *probeResponse, sources probeResults, record replicaRecord) *replicaMerge {
+func (g *Group) newMerge(local *probeResponse, sources probeResults, record raftstore.Record) *replicaMerge {
 	for _, source := range sources {
 		if applied := source.getAppliedPosition(); applied.Index > record.Truncated.Index {
 			record.Truncated = applied
@@ -114,9 +115,9 @@ func (g *Group) newMerge(local *probeResponse, sources probeResults, record repl
 }
 
 // getAppliedPosition returns the position of the state that a merge reads from the node.
-func (r *probeResponse) getAppliedPosition() logPosition {
+func (r *probeResponse) getAppliedPosition() raftstore.Position {
 	if r.Quarantined != nil {
 		return r.Quarantined.Applied
 	}
-	return logPosition{Term: r.AppliedTerm, Index: r.AppliedIndex}
+	return raftstore.Position{Term: r.AppliedTerm, Index: r.AppliedIndex}
 }

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore"
+
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -20,9 +22,9 @@ func (m *replicaMerge) mergeAttachedRows(ctx context.Context, sources probeResul
 		return nil
 	}
 	addRows := func(locations []byte) error { return m.addPlaceholders(ctx, locations) }
-	err := m.mergeRange(ctx, probeResults{m.local}, rowKeyTag, addRows)
+	err := m.mergeRange(ctx, probeResults{m.local}, raftstore.RowKeyTag, addRows)
 	if errors.Is(err, errNoIntactCopy) {
-		if err = m.mergeRange(ctx, sources, rowKeyTag, addRows); err == nil {
+		if err = m.mergeRange(ctx, sources, raftstore.RowKeyTag, addRows); err == nil {
 			err = m.mergeRecentRows(ctx, tail)
 		}
 	}
@@ -99,7 +101,7 @@ func (m *replicaMerge) fetchRowLocations(ctx context.Context, missing map[string
 	if len(missing) > 0 {
 		return fmt.Errorf("%w of the locations of %d rows", errNoIntactCopy, len(missing))
 	}
-	return m.addPlaceholders(ctx, found.data)
+	return m.addPlaceholders(ctx, found.GetBytes())
 }
 
 // requestRowLocations asks each quarantined source for the keys of missing, from which visit may delete.
@@ -111,7 +113,7 @@ func (m *replicaMerge) requestRowLocations(
 		if source.Quarantined == nil || len(missing) == 0 {
 			continue
 		}
-		request := scanRequest{Tag: rowKeyTag, UsesRowFiles: usesRowFiles}
+		request := scanRequest{Tag: raftstore.RowKeyTag, UsesRowFiles: usesRowFiles}
 		for _, key := range slices.Sorted(maps.Keys(missing)) {
 			request.RowKeys = append(request.RowKeys, []byte(key))
 		}
@@ -119,7 +121,7 @@ func (m *replicaMerge) requestRowLocations(
 		if err != nil {
 			return err
 		}
-		if _, err := visitRows(response.Rows, func(key, location []byte, _ int) {
+		if _, err := raftstore.VisitRows(response.Rows, func(key, location []byte, _ int) {
 			if _, isMissing := missing[string(key)]; isMissing {
 				visit(source, key, location)
 			}
@@ -131,13 +133,13 @@ func (m *replicaMerge) requestRowLocations(
 }
 
 func (m *replicaMerge) addPlaceholders(ctx context.Context, locations []byte) error {
-	var missing []rowDigest
+	var missing []raftstore.RowDigest
 	var failure error
-	_, err := visitRows(locations, func(key, location []byte, _ int) {
+	_, err := raftstore.VisitRows(locations, func(key, location []byte, _ int) {
 		_, err := m.group.getRowLocation(key)
 		if errors.Is(err, errRowDeleted) {
-			var digest rowDigest
-			digest, err = newRowDigest(key, location)
+			var digest raftstore.RowDigest
+			digest, err = raftstore.NewRowDigest(key, location)
 			missing = append(missing, digest)
 		}
 		failure = errors.Join(failure, err)
@@ -147,7 +149,7 @@ func (m *replicaMerge) addPlaceholders(ctx context.Context, locations []byte) er
 	}
 	return m.writeBatch(ctx, func(batch *Batch) {
 		for _, digest := range missing {
-			m.group.appendPlaceholder(batch, digest)
+			m.group.rowFiles.AppendPlaceholder(batch, digest)
 		}
 	})
 }
@@ -166,10 +168,10 @@ func (m *replicaMerge) locateRows(entries []byte) (locations []byte, err error) 
 // has none.
 func (m *replicaMerge) visitEntryRows(entries []byte, visit func(key, location []byte, entryIndex uint64)) error {
 	var failure error
-	_, err := visitRows(entries, func(key, value []byte, _ int) {
-		entry, err := decodeEntry(key, value)
-		if err == nil && getKind(entry) == attachedEntry {
-			_, _, err = splitEntry(getPayload(entry), func(key, _ []byte) {
+	_, err := raftstore.VisitRows(entries, func(key, value []byte, _ int) {
+		entry, err := raftstore.DecodeEntry(key, value)
+		if err == nil && raftstore.GetKind(entry) == raftstore.AttachedEntry {
+			_, _, err = raftstore.SplitEntry(raftstore.GetPayload(entry), func(key, _ []byte) {
 				if location, err := m.group.getRowLocation(key); err == nil || errors.Is(err, errRowDeleted) {
 					visit(key, location, entry.GetIndex())
 				} else if failure == nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -24,7 +25,7 @@ type probeRequest struct {
 	FromAddress string
 	// ReplicaID and Last describe the prober's replica if it awaits validation. Otherwise they are zero.
 	ReplicaID uint64
-	Last      logPosition
+	Last      raftstore.Position
 	// IsForcing is true if the prober may continue the group without a quorum of its members.
 	IsForcing bool `cbor:",omitempty"`
 }
@@ -33,9 +34,9 @@ type probeResponse struct {
 	Node    model.NodeID
 	Address string
 	// Record is zero if the node has never had a replica.
-	Record replicaRecord
+	Record raftstore.Record
 	// Last is zero if the node holds no log.
-	Last logPosition
+	Last raftstore.Position
 	// AppliedIndex and AppliedTerm are zero in the response of a release before format version 5.
 	AppliedIndex, AppliedTerm uint64 `cbor:",omitempty"`
 	// IsCurrent is true for a validated replica that has reached its vote floor.
@@ -44,7 +45,7 @@ type probeResponse struct {
 	IsProberRolledBack bool
 	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
 	IsProberLearner bool
-	Quarantined     *quarantinedReplica `cbor:",omitempty"`
+	Quarantined     *raftstore.QuarantinedReplica `cbor:",omitempty"`
 	// HasQuarantine is true if the node has a quarantined store, of any group. IsMergePending is Group.isMergePending.
 	HasQuarantine, IsMergePending bool `cbor:",omitempty"`
 }
@@ -63,13 +64,13 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
 		response.Quarantined, response.IsMergePending = group.quarantined, group.isMergePending
-		response.HasQuarantine = s.store.hasQuarantine
+		response.HasQuarantine = s.store.HasQuarantine()
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex
 			response.AppliedTerm, _ = r.log.Term(r.appliedIndex) // Zero if a snapshot has replaced the entry.
 		}
-		if leader := group.getLeadership(); leader != nil && group.record.Membership.hasMember(request.ReplicaID) {
+		if leader := group.getLeadership(); leader != nil && group.record.Membership.HasMember(request.ReplicaID) {
 			leader.checkProber(request, response, func() { reply(response, nil) })
 		} else {
 			reply(response, nil)
@@ -97,8 +98,8 @@ func (l *leadership) checkProber(request *probeRequest, response *probeResponse,
 	state.isRolledBack = state.isRolledBack || request.Last.Index < matchIndex || request.Last.Term < matchTerm
 	response.IsProberRolledBack = state.isRolledBack
 	record := &response.Record
-	proposed := record.Proposed.getMember(request.ReplicaID)
-	if record.Membership.getMember(request.ReplicaID).LearnerTerm != l.term || (proposed.ID != 0 && proposed.isVoter()) {
+	proposed := record.Proposed.GetMember(request.ReplicaID)
+	if record.Membership.GetMember(request.ReplicaID).LearnerTerm != l.term || (proposed.ID != 0 && proposed.IsVoter()) {
 		reply()
 		return
 	}
@@ -181,7 +182,7 @@ func (p probeResults) isProberLearner() bool {
 }
 
 // getMembership returns the newest committed membership.
-func (p probeResults) getMembership() (newest membership) {
+func (p probeResults) getMembership() (newest raftstore.Membership) {
 	for _, response := range p {
 		if response.Record.Membership.Version > newest.Version {
 			newest = response.Record.Membership
@@ -191,8 +192,8 @@ func (p probeResults) getMembership() (newest membership) {
 }
 
 // listMemberships returns the newest committed membership and the proposed ones that may succeed it.
-func (p probeResults) listMemberships() []membership {
-	memberships := []membership{p.getMembership()}
+func (p probeResults) listMemberships() []raftstore.Membership {
+	memberships := []raftstore.Membership{p.getMembership()}
 	for _, response := range p {
 		if response.Record.Proposed.Version > memberships[0].Version {
 			memberships = append(memberships, response.Record.Proposed)
@@ -202,17 +203,17 @@ func (p probeResults) listMemberships() []membership {
 }
 
 // listMembers returns the members of listMemberships, with duplicates.
-func (p probeResults) listMembers() (members []member) {
+func (p probeResults) listMembers() (members []raftstore.Member) {
 	for _, candidate := range p.listMemberships() {
 		members = append(members, candidate.Members...)
 	}
 	return members
 }
 
-// listVoters returns the responses of the replicas that are voters in one of listMemberships.
+// ListVoters returns the responses of the replicas that are voters in one of listMemberships.
 func (p probeResults) listVoters() (voters probeResults) {
 	for _, m := range p.listMembers() {
-		if response := p.getResponse(m.Node); m.isVoter() && response != nil && response.Record.ID == m.ID {
+		if response := p.getResponse(m.Node); m.IsVoter() && response != nil && response.Record.ID == m.ID {
 			voters = append(voters, response)
 		}
 	}
@@ -225,7 +226,7 @@ func (p probeResults) findMostAdvanced() *probeResponse {
 		return &probeResponse{}
 	}
 	return slices.MaxFunc(p, func(a, b *probeResponse) int {
-		return cmp.Or(a.Last.compare(b.Last), cmp.Compare(b.Node, a.Node))
+		return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(b.Node, a.Node))
 	})
 }
 
@@ -248,4 +249,12 @@ func (p probeResults) getHighestTerm() (term uint64) {
 		}
 	}
 	return term
+}
+
+// findFirst returns the first of items that satisfies isMatch, or the zero value.
+func findFirst[Item any](items []Item, isMatch func(Item) bool) (item Item) {
+	if index := slices.IndexFunc(items, isMatch); index >= 0 {
+		item = items[index]
+	}
+	return item
 }

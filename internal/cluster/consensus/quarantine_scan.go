@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
 )
 
@@ -20,26 +21,26 @@ var scanMethod = transport.Method[scanRequest, scanResponse]{
 	Name: "consensus.v1.ScanQuarantine", Lane: transport.BulkLane,
 }
 
-// scanRequest asks for the keys with Tag in [Lower, Upper) of the receiver's quarantinedReplica.
+// scanRequest asks for the keys with Tag in [Lower, Upper) of the receiver's QuarantinedReplica.
 type scanRequest struct {
 	Group GroupID
-	// Last identifies the quarantinedReplica.
-	Last         logPosition
+	// Last identifies the QuarantinedReplica.
+	Last         raftstore.Position
 	Tag          byte
 	Lower, Upper []byte
 	// Replay, if set, is applied to the state first, in memory.
 	Replay *stateReplay `cbor:",omitempty"`
 	// IntactAppliedIndex, unless zero, selects the running replica instead, which must have that applied index.
 	IntactAppliedIndex uint64 `cbor:",omitempty"`
-	// RowKeys, if set, replaces the range. It asks for the result of lookUpRowLocations, or with UsesRowFiles of
-	// digestQuarantinedRows.
+	// RowKeys, if set, replaces the range. It asks for the result of LookUpRowLocations, or with UsesRowFiles of
+	// DigestQuarantinedRows.
 	RowKeys      [][]byte `cbor:",omitempty"`
 	UsesRowFiles bool     `cbor:",omitempty"`
 }
 
-// stateReplay holds the committed entries that follow quarantinedReplica.Applied.
+// stateReplay holds the committed entries that follow QuarantinedReplica.Applied.
 type stateReplay struct {
-	// Entries has log keys and their values, and RowLocations a rowLocation for their attached rows, of which only the
+	// Entries has log keys and their values, and RowLocations a location for their attached rows, of which only the
 	// size and the checksum apply to the receiver. Both are in the format of AttachedRows.
 	Entries, RowLocations []byte
 	// RowSources are the nodes to ask for an attached row.
@@ -58,7 +59,7 @@ func (s *Service) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	if request.IntactAppliedIndex != 0 {
 		return s.scanIntactReplica(ctx, request)
 	}
-	var replica *quarantinedReplica
+	var replica *raftstore.QuarantinedReplica
 	group, err := callEventLoop(ctx, s, func(reply func(*Group, error)) {
 		group := s.startedGroups[request.Group]
 		if group == nil || group.quarantined == nil || group.quarantined.Last != request.Last {
@@ -83,37 +84,25 @@ func (s *Service) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 }
 
 func (g *Group) scanQuarantine(
-	ctx context.Context, replica *quarantinedReplica, request *scanRequest, response *scanResponse,
+	ctx context.Context, replica *raftstore.QuarantinedReplica, request *scanRequest, response *scanResponse,
 ) (err error) {
 	if request.UsesRowFiles {
 		ctx, cancel := context.WithTimeout(ctx, scanTimeout/4)
 		defer cancel()
-		response.Rows, err = g.service.store.digestQuarantinedRows(ctx, g.id, request.RowKeys)
+		response.Rows, err = g.service.store.DigestQuarantinedRows(ctx, g.id, request.RowKeys)
 		return err
 	}
-	source := g.service.store.newSibling(replica.Directory)
-	source.isSalvageSource = true
-	defer source.recoverWriteFailure(&err)
-	if err := source.openInMode(true); err != nil {
-		return err
-	}
-	defer func() { _ = source.close() }() // It is read-only.
-	// Further damage since the quarantine could have removed batches.
-	current := describeReplica(source.database, g.id, replica.Record, replica.Directory)
-	if current == nil || current.Applied != replica.Applied || current.Last != replica.Last {
-		return fmt.Errorf("the replica in %s has changed since its quarantine", replica.Directory)
-	}
-	if err := errors.Join(source.checkVisibility(), source.checkContinuity()); err != nil {
-		return err
-	}
-	return g.scanDatabase(ctx, source.database, replica, request, response)
+	return g.service.store.UseQuarantine(g.id, replica, func(database *pebble.DB) error {
+		return g.scanDatabase(ctx, database, replica, request, response)
+	})
 }
 
 func (g *Group) scanDatabase(
-	ctx context.Context, database *pebble.DB, replica *quarantinedReplica, request *scanRequest, response *scanResponse,
+	ctx context.Context, database *pebble.DB, replica *raftstore.QuarantinedReplica,
+	request *scanRequest, response *scanResponse,
 ) error {
 	if request.RowKeys != nil {
-		response.Rows = lookUpRowLocations(database, g.id, request.RowKeys)
+		response.Rows = raftstore.LookUpRowLocations(database, g.id, request.RowKeys)
 		return nil
 	}
 	overlay := database.NewIndexedBatch()
@@ -123,10 +112,12 @@ func (g *Group) scanDatabase(
 			return err
 		}
 	}
-	reader := Reader{source: overlay, prefix: makeGroupKey(request.Tag, g.id), gate: g.getGate(), ctx: ctx}
-	if request.Tag == stateKeyTag {
-		reader.prefix = makeStatePrefix(g.id, replica.Record.Generation)
+	prefix := raftstore.MakeGroupKey(request.Tag, g.id)
+	if request.Tag == raftstore.StateKeyTag {
+		prefix = raftstore.MakeStatePrefix(g.id, replica.Record.Generation)
 	}
+	reader := raftstore.NewReader(overlay, prefix, g.getGate())
+	reader.SetContext(ctx)
 	response.IsComplete = true
 	addRow := func(key, value []byte) (bool, error) {
 		if request.Upper != nil && bytes.Compare(key, request.Upper) >= 0 {
@@ -136,38 +127,38 @@ func (g *Group) scanDatabase(
 		response.IsComplete = len(response.Rows) < maxScanSize
 		return response.IsComplete, nil
 	}
-	if request.Tag == logKeyTag && len(request.Lower) == 8 {
-		return visitLogValues(overlay, g.id, binary.BigEndian.Uint64(request.Lower), addRow)
+	if request.Tag == raftstore.LogKeyTag && len(request.Lower) == 8 {
+		return raftstore.VisitLogValues(overlay, g.id, binary.BigEndian.Uint64(request.Lower), addRow)
 	}
 	return reader.Scan(request.Lower, request.Upper, addRow)
 }
 
 // replayEntries applies replay to overlay with a new state machine. It fails if that reads anything unreadable.
 func (g *Group) replayEntries(
-	ctx context.Context, overlay *pebble.Batch, replica *quarantinedReplica, replay *stateReplay,
+	ctx context.Context, overlay *pebble.Batch, replica *raftstore.QuarantinedReplica, replay *stateReplay,
 ) error {
 	factory, isFactory := g.machine.(MachineFactory)
 	if !isFactory {
 		return errors.New("the state machine is no MachineFactory")
 	}
-	entries, err := decodeEntries(replay.Entries, replica.Applied.Index+1)
+	entries, err := raftstore.DecodeEntries(replay.Entries, replica.Applied.Index+1)
 	if err != nil || len(entries) == 0 {
 		return err
 	}
-	machine, generation := factory.NewMachine(), replica.Record.Generation
-	batch := &Batch{Reader: *g.newReader(overlay, generation), writes: overlay}
-	locations := &Batch{writes: overlay}
-	locations.setRows(makeGroupKey(rowKeyTag, g.id), replay.RowLocations)
-	batch.recoverRow = func(_ context.Context, key, location []byte, _ error) ([]byte, error) {
-		digest, err := newRowDigest(key, location)
+	locations := raftstore.NewBatch(overlay)
+	locations.SetRows(raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), replay.RowLocations)
+	fetchRow := func(_ context.Context, key, location []byte, _ error) ([]byte, error) {
+		digest, err := raftstore.NewRowDigest(key, location)
 		if err != nil {
 			return nil, err
 		}
 		return g.fetchRow(ctx, digest, replay.RowSources)
 	}
+	machine := factory.NewMachine()
+	batch := raftstore.NewStateBatch(overlay, g.rowFiles, replica.Record.Generation, g.getGate(), fetchRow)
 	if err := machine.Load(&batch.Reader); err != nil {
 		return fmt.Errorf("load state: %w", err)
 	}
-	_, err = executeEntries(machine, batch, g.id, generation, entries)
-	return errors.Join(err, batch.err, locations.err)
+	_, err = executeEntries(machine, batch, entries)
+	return errors.Join(err, batch.GetError(), locations.GetError())
 }

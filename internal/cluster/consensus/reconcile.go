@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -65,29 +66,30 @@ func (l *leadership) acceptHeartbeatResponse(id uint64) bool {
 	return isAccepted
 }
 
-func (l *leadership) isActive(candidate member) bool {
+func (l *leadership) isActive(candidate raftstore.Member) bool {
 	state := l.getFollower(candidate.ID)
 	return candidate.ID == l.replica.id || (state.hasAnswered && state.silentTicks < electionTicks && !state.isRolledBack)
 }
 
-func (l *leadership) isUnreachable(candidate member) bool {
+func (l *leadership) isUnreachable(candidate raftstore.Member) bool {
 	return candidate.ID != 0 && l.getFollower(candidate.ID).silentTicks >= unreachableTicks
 }
 
 func (l *leadership) hasInactiveMember() bool {
-	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m member) bool { return !l.isActive(m) })
+	members := l.replica.group.record.Membership.Members
+	return slices.ContainsFunc(members, func(m raftstore.Member) bool { return !l.isActive(m) })
 }
 
 // isEntryNeeded reports whether the entry at index is missing on a member that is active, or whose snapshot will
 // continue after an interruption.
 func (l *leadership) isEntryNeeded(index uint64) bool {
-	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m member) bool {
+	return slices.ContainsFunc(l.replica.group.record.Membership.Members, func(m raftstore.Member) bool {
 		state := l.getFollower(m.ID)
 		return (l.isActive(m) || state.isReceivingSnapshot) && state.matchIndex < index
 	})
 }
 
-func (l *leadership) isDesired(candidate member) bool {
+func (l *leadership) isDesired(candidate raftstore.Member) bool {
 	return l.replica.group.isDesired(candidate.Node)
 }
 
@@ -105,7 +107,7 @@ func (l *leadership) reconcilePlacement() {
 		return
 	}
 	if next, reason := l.planMembership(); reason != "" {
-		if l.proposeEntries(next.encodeEntry()) {
+		if l.proposeEntries(encodeMembershipEntry(next)) {
 			l.membershipIndex = r.log.getLastPosition().Index + 1
 			r.logger.Info("changing Raft membership", "change", reason, "version", next.Version)
 		}
@@ -119,7 +121,7 @@ func (l *leadership) reconcilePlacement() {
 func (l *leadership) updateFollowers() {
 	r, record := l.replica, &l.replica.group.record
 	for id, state := range l.followers {
-		if record.Membership.hasMember(id) {
+		if record.Membership.HasMember(id) {
 			continue
 		}
 		// The transfer would repeat its chunk for chunkRetryTimeout, and hold a slot that the successor needs.
@@ -139,7 +141,7 @@ func (l *leadership) updateFollowers() {
 		state.silentTicks++
 		state.currentTicks++
 		state.isUnreliable = state.isUnreliable || state.silentTicks >= electionTicks
-		if !l.isActive(record.Membership.getMember(id)) || progress.Match < requiredIndex {
+		if !l.isActive(record.Membership.GetMember(id)) || progress.Match < requiredIndex {
 			wasCurrent := state.currentTicks > 1
 			state.currentTicks, state.isUnreliable = 0, state.isUnreliable || wasCurrent
 		}
@@ -148,33 +150,33 @@ func (l *leadership) updateFollowers() {
 
 // planMembership returns the next membership and a description of the change, which is empty if
 // there is none. Each change adds or removes at most one voter, or enters or leaves a joint membership.
-func (l *leadership) planMembership() (next membership, description string) {
+func (l *leadership) planMembership() (next raftstore.Membership, description string) {
 	current := l.replica.group.record.Membership
-	if outgoing := current.getOutgoingVoter(); outgoing.ID == l.replica.id {
+	if outgoing := current.GetOutgoingVoter(); outgoing.ID == l.replica.id {
 		return current, "" // The next leader leaves the joint membership.
 	} else if outgoing.ID != 0 {
-		return current.leaveJoint(), "remove voter on " + string(outgoing.Node)
+		return current.LeaveJoint(), "remove voter on " + string(outgoing.Node)
 	}
 	for _, m := range current.Members {
 		state := l.getFollower(m.ID)
 		switch {
-		case !m.isVoter() && !l.isDesired(m):
-			return current.removeNode(m.Node), "remove learner on " + string(m.Node)
-		case state.isRolledBack && (!m.isVoter() || (len(current.listVoters()) > 2 && l.canRemove(m))):
-			return current.addLearner(m.Peer, l.term), "replace outdated replica on " + string(m.Node)
-		case !m.isVoter() && m.LearnerTerm != l.term:
+		case !m.IsVoter() && !l.isDesired(m):
+			return current.RemoveNode(m.Node), "remove learner on " + string(m.Node)
+		case state.isRolledBack && (!m.IsVoter() || (len(current.ListVoters()) > 2 && l.canRemove(m))):
+			return current.AddLearner(m.Peer, l.term), "replace outdated replica on " + string(m.Node)
+		case !m.IsVoter() && m.LearnerTerm != l.term:
 			// Elections ignore a learner's log, so it may hold entries that every voter has lost.
-			return current.addLearner(m.Peer, l.term), "replace learner on " + string(m.Node)
-		case !m.isVoter() && state.currentTicks > 0:
+			return current.AddLearner(m.Peer, l.term), "replace learner on " + string(m.Node)
+		case !m.IsVoter() && state.currentTicks > 0:
 			return l.planPromotion(m), "promote learner on " + string(m.Node)
 		}
 	}
 	if surplus := l.selectSurplusVoter(); surplus.ID != 0 {
-		return current.removeNode(surplus.Node), "remove voter on " + string(surplus.Node)
+		return current.RemoveNode(surplus.Node), "remove voter on " + string(surplus.Node)
 	}
 	for _, peer := range l.replica.group.placement.Desired {
-		if current.getMemberOnNode(peer.Node).ID == 0 {
-			return current.addLearner(peer, l.term), "add learner on " + string(peer.Node)
+		if current.GetMemberOnNode(peer.Node).ID == 0 {
+			return current.AddLearner(peer, l.term), "add learner on " + string(peer.Node)
 		}
 	}
 	return current, ""
@@ -182,15 +184,15 @@ func (l *leadership) planMembership() (next membership, description string) {
 
 // planPromotion lets learner replace the undesired voter with which it shares the most failure domains. As a fourth
 // voter, it could give one domain half of the votes.
-func (l *leadership) planPromotion(learner member) membership {
+func (l *leadership) planPromotion(learner raftstore.Member) raftstore.Membership {
 	current, placement := l.replica.group.record.Membership, &l.replica.group.placement
-	replaceable := slices.DeleteFunc(current.listVoters(), func(voter member) bool {
-		return l.isDesired(voter) || !current.enterJoint(learner, voter).hasQuorum(l.isActive)
+	replaceable := slices.DeleteFunc(current.ListVoters(), func(voter raftstore.Member) bool {
+		return l.isDesired(voter) || !current.EnterJoint(learner, voter).HasQuorum(l.isActive)
 	})
-	if len(replaceable) == 0 || len(current.listVoters()) < len(placement.Desired) {
-		return current.setMember(member{ID: learner.ID, Peer: learner.Peer})
+	if len(replaceable) == 0 || len(current.ListVoters()) < len(placement.Desired) {
+		return current.SetMember(raftstore.Member{ID: learner.ID, Peer: learner.Peer})
 	}
-	return current.enterJoint(learner, slices.MaxFunc(replaceable, func(a, b member) int {
+	return current.EnterJoint(learner, slices.MaxFunc(replaceable, func(a, b raftstore.Member) int {
 		return cmp.Or(placement.measureOverlap(learner.Node, a.Node)-placement.measureOverlap(learner.Node, b.Node),
 			l.getFollower(a.ID).silentTicks-l.getFollower(b.ID).silentTicks)
 	}))
@@ -204,14 +206,14 @@ func (p *Placement) measureOverlap(first, second model.NodeID) int {
 }
 
 // canRemove reports whether the other voters have an active quorum.
-func (l *leadership) canRemove(voter member) bool {
-	return l.replica.group.record.Membership.removeNode(voter.Node).hasQuorum(l.isActive)
+func (l *leadership) canRemove(voter raftstore.Member) bool {
+	return l.replica.group.record.Membership.RemoveNode(voter.Node).HasQuorum(l.isActive)
 }
 
 // selectSurplusVoter returns an undesired voter that is already replaced, preferably an inactive one.
 // The leader is never selected: it transfers leadership first.
-func (l *leadership) selectSurplusVoter() (surplus member) {
-	voters := l.replica.group.record.Membership.listVoters()
+func (l *leadership) selectSurplusVoter() (surplus raftstore.Member) {
+	voters := l.replica.group.record.Membership.ListVoters()
 	if len(voters) <= len(l.replica.group.placement.Desired) {
 		return surplus
 	}
@@ -227,23 +229,23 @@ func (l *leadership) selectSurplusVoter() (surplus member) {
 // A leader accepts any desired node if its own node is undesired, or its own disk is behind the quorum.
 func (l *leadership) selectTransferee() uint64 {
 	current, candidates := l.replica.group.record.Membership, l.replica.group.placement.Desired
-	switch self := current.getMember(l.replica.id); {
+	switch self := current.GetMember(l.replica.id); {
 	case self.IsOutgoing:
 		// No other change is possible until another voter leads, even if the placement has changed again.
-		for _, voter := range current.listNewVoters() {
+		for _, voter := range current.ListNewVoters() {
 			candidates = append(slices.Clip(candidates), voter.Peer)
 		}
-	case slices.ContainsFunc(current.Members, func(m member) bool { return !m.isVoter() && l.isActive(m) }):
+	case slices.ContainsFunc(current.Members, func(m raftstore.Member) bool { return !m.IsVoter() && l.isActive(m) }):
 		return 0 // A new leader would restart the snapshot of an active learner.
 	case l.isDesired(self) && l.getFollower(self.ID).currentTicks > 0:
-		for len(candidates) > 0 && l.isUnreachable(current.getMemberOnNode(candidates[0].Node)) {
+		for len(candidates) > 0 && l.isUnreachable(current.GetMemberOnNode(candidates[0].Node)) {
 			candidates = candidates[1:]
 		}
 		candidates = candidates[:min(len(candidates), 1)]
 	}
 	for _, peer := range candidates {
-		candidate := current.getMemberOnNode(peer.Node)
-		if candidate.ID == 0 || candidate.ID == l.replica.id || !candidate.isVoter() {
+		candidate := current.GetMemberOnNode(peer.Node)
+		if candidate.ID == 0 || candidate.ID == l.replica.id || !candidate.IsVoter() {
 			continue
 		}
 		state := l.getFollower(candidate.ID)

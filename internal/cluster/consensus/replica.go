@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -96,7 +97,7 @@ func (r *replica) startRaft() {
 
 // getPeer returns the node of the replica id.
 func (r *replica) getPeer(id uint64) *peerState {
-	known := r.group.record.Membership.getMember(id)
+	known := r.group.record.Membership.GetMember(id)
 	if known.ID == 0 {
 		return r.service.getPeer(r.senders[id])
 	}
@@ -283,17 +284,17 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 	}
 	lastIndex := r.log.getLastPosition().Index
 	for _, entry := range entries {
-		command, _ := getCommand(entry) // writeEntry reports the error.
+		command, _ := raftstore.GetCommand(entry) // WriteEntry reports the error.
 		r.service.queuedCommandBytes.Add(int64(len(command)) + entryOverhead)
 	}
 	r.group.writeRecord(func(batch *Batch) {
 		if hasSnapshot {
-			deleteLog(batch, r.group.id)
+			raftstore.DeleteLog(batch, r.group.id)
 		}
 		for _, entry := range entries {
-			r.group.writeEntry(batch, entry)
+			r.group.rowFiles.WriteEntry(batch, entry)
 		}
-		deleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
+		raftstore.DeleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
 	}, r.trackWrite(func() {
 		if hasSnapshot {
 			r.group.machineTasks.pushItems(loadSnapshot)
@@ -318,6 +319,6 @@ func (r *replica) truncateLog() {
 	}
 	if r.log.getSizeAfter(previous)-r.log.getSizeAfter(index) >= minTruncationSize {
 		r.log.truncateThrough(index)
-		r.group.writeRecord(func(batch *Batch) { deleteEntries(batch, r.group.id, previous+1, index) }, nil)
+		r.group.writeRecord(func(batch *Batch) { raftstore.DeleteEntries(batch, r.group.id, previous+1, index) }, nil)
 	}
 }

@@ -4,23 +4,21 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
 // startFollower returns replica 1 of three, whose log ends at index 3 in term 2.
 func startFollower() *replica {
-	group := &Group{record: replicaRecord{
-		ID: 1, Term: 2, Commit: 1, Truncated: getFoundingPosition(),
-		Membership: newFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}}),
+	group := &Group{record: raftstore.Record{
+		ID: 1, Term: 2, Commit: 1, Truncated: raftstore.GetFoundingPosition(),
+		Membership: raftstore.NewFoundingMembership([]Peer{{Node: "a"}, {Node: "b"}, {Node: "c"}}),
 	}}
 	r := &replica{
-		service: &Service{store: &store{}, peers: map[model.NodeID]*peerState{}},
+		service: &Service{space: &spaceTracker{store: &raftstore.Store{}}, peers: map[model.NodeID]*peerState{}},
 		group:   group, id: 1, logger: slog.New(slog.DiscardHandler),
 		log: &raftLog{group: group, slots: []logSlot{{term: 1}, {term: 2}, {term: 2}}},
 	}
@@ -31,7 +29,7 @@ func startFollower() *replica {
 func TestReplicaVotesOnlyAfterCatchingUp(t *testing.T) {
 	for floorIndex, expectedVote := range map[uint64]uint64{3: 2, 4: 0} {
 		r := startFollower()
-		r.validation.voteFloor = logPosition{Term: 2, Index: floorIndex}
+		r.validation.voteFloor = raftstore.Position{Term: 2, Index: floorIndex}
 		r.receiveMessage(&raftpb.Message{
 			Type: raftpb.MsgVote.Enum(), From: new(uint64(2)), Term: new(uint64(3)),
 			LogTerm: new(uint64(2)), Index: new(uint64(100)),
@@ -74,40 +72,5 @@ func TestBurstOfHeartbeatResponsesCausesOneAppendPerTick(t *testing.T) {
 		}
 		require.Equal(t, 1, appendCount)
 		r.leadership.updateFollowers()
-	}
-}
-
-func TestNewerFormatVersionIsRefused(t *testing.T) {
-	s := newStore(vfs.NewMem(), "/raft", databaseName, slog.New(slog.DiscardHandler))
-	require.NoError(t, s.openDatabase())
-	record := codec.Encode(replicaRecord{FormatVersion: formatVersion + 1})
-	require.NoError(t, s.database.Set(makeGroupKey(recordKeyTag, MetadataGroup), record, pebble.Sync))
-	require.NoError(t, s.database.Close())
-	_, err := s.openExisting()
-	require.ErrorContains(t, err, "unsupported format version 3")
-	require.False(t, s.hasQuarantine)
-}
-
-func TestBatchStaysWithinItsGroup(t *testing.T) {
-	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, database.Close()) }()
-	writes := database.NewIndexedBatch()
-	var batches []*Batch
-	for group := range GroupID(2) {
-		batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(group, 0)}, writes: writes}
-		for _, key := range []string{"a", "b", "\xff"} {
-			batch.Set([]byte(key), nil)
-		}
-		batches = append(batches, batch)
-	}
-	batches[0].DeleteRange([]byte("b"), nil)
-	for group, expected := range [][]string{{"a"}, {"\xff", "b", "a"}} {
-		var keys []string
-		require.NoError(t, batches[group].ScanReverse(nil, nil, func(key, _ []byte) (bool, error) {
-			keys = append(keys, string(key))
-			return true, nil
-		}))
-		require.Equal(t, expected, keys)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
@@ -105,7 +106,7 @@ func (d *damageSet) addCounts(damage *Damage) {
 }
 
 // HasQuarantine reports whether the directory held a corrupt store at the start.
-func (s *Service) HasQuarantine() bool { return s.store.hasQuarantine }
+func (s *Service) HasQuarantine() bool { return s.store.HasQuarantine() }
 
 // GetDamage does not wait for the disk.
 func (s *Service) GetDamage() (damage Damage) {
@@ -120,15 +121,6 @@ func (g *Group) recordDamagedRow(key []byte, cause error) {
 		g.service.config.Logger.Warn("restoring a damaged block from another replica", "group", g.id, "error", cause)
 	}
 	g.service.damageFound.NotifyOne()
-}
-
-// appendPlaceholder stores a row that reads as damaged, so that it is restored once a copy is reachable.
-func (g *Group) appendPlaceholder(batch *Batch, digest rowDigest) {
-	var rows AttachedRows
-	rows.AddRow(digest.Key, nil)
-	batch.recordError(g.rowFiles.appendRows(batch, rows.data))
-	location := rowLocation{fileNumber: g.rowFiles.lastNumber, size: digest.Size, checksum: digest.Checksum}
-	batch.Set(append(makeGroupKey(rowKeyTag, g.id), digest.Key...), location.encode())
 }
 
 // repairRows restores the damaged rows of all groups, until the service stops.
@@ -154,17 +146,17 @@ func (s *Service) repairRows() {
 
 // repairRow restores the row of key if it exists and is unreadable. After a failure, it stays in g.damage.
 func (g *Group) repairRow(ctx context.Context, key []byte) {
-	unpin, values := g.rowFiles.pinFiles(), rowReader{files: g.rowFiles}
+	unpin, values := g.rowFiles.PinFiles(), g.rowFiles.NewRowReader()
 	location, err := g.getRowLocation(key)
 	if err == nil {
-		_, err = values.readValue(location)
+		_, err = values.ReadValue(location)
 	}
-	values.close()
+	values.Close()
 	if unpin(); err == nil || errors.Is(err, errRowDeleted) {
 		g.damage.removeKey(key)
-	} else if errors.Is(err, errRowUnreadable) && g.repairBackoff.isActive() {
+	} else if errors.Is(err, raftstore.ErrRowUnreadable) && g.repairBackoff.isActive() {
 		g.recordDamagedRow(key, err)
-	} else if errors.Is(err, errRowUnreadable) {
+	} else if errors.Is(err, raftstore.ErrRowUnreadable) {
 		value, _ := g.recoverRow(ctx, key, location, err)
 		g.service.config.Gate.WaitForTransfer(ctx, int64(len(value)))
 	}
@@ -172,7 +164,9 @@ func (g *Group) repairRow(ctx context.Context, key []byte) {
 
 // isWithheld reports whether message has an entry that lacks a row. Raft repeats it later.
 func (r *replica) isWithheld(message *raftpb.Message) bool {
-	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool { return getKind(e) == withheldEntry })
+	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool {
+		return raftstore.GetKind(e) == raftstore.WithheldEntry
+	})
 	if index < 0 {
 		return false
 	}
@@ -180,7 +174,7 @@ func (r *replica) isWithheld(message *raftpb.Message) bool {
 	r.group.damage.addCounts(&damage)
 	if damage.LostCount > 0 && message.Entries[index].GetIndex() > r.group.record.Commit {
 		// No other member has the entry, so they can continue only without this log.
-		r.postEvent(func() { r.group.discardReplica(errRowLost) })
+		r.postEvent(func() { r.group.discardReplica(raftstore.ErrRowLost) })
 	}
 	return true
 }

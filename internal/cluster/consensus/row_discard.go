@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -19,41 +21,7 @@ const (
 
 var errNoSpaceToMoveRows = errors.New("the node has no disk space for the file's other rows")
 
-// DiscardAttachedRows deletes the attached rows whose keys start with prefix, which no command has read or will read.
-// Their space is freed some time after the commit.
-func (b *Batch) DiscardAttachedRows(prefix []byte) {
-	b.DeleteEach(prefix, GetPrefixEnd(prefix))
-	b.discardedPrefixes = append(b.discardedPrefixes, slices.Clone(prefix))
-}
-
-// writeDiscardedPrefixes adds discardedPrefixes to the state, for the replicas that restart or install a snapshot. It
-// removes those that DeleteAttachedRows has passed.
-func (b *Batch) writeDiscardedPrefixes(group GroupID, generation uint32) {
-	list := Batch{Reader: Reader{source: b.writes, prefix: makeDiscardedRowsPrefix(group, generation)}, writes: b.writes}
-	for _, prefix := range b.discardedPrefixes {
-		list.Set(prefix, nil)
-	}
-	if b.deletedRowsEnd != nil {
-		list.DeleteEach(nil, b.deletedRowsEnd)
-	}
-	b.recordError(list.err)
-}
-
-// resumeRowDiscards queues the prefixes that writeDiscardedPrefixes has stored in generation.
-func (g *Group) resumeRowDiscards(generation uint32) error {
-	var prefixes [][]byte
-	list := Reader{source: g.service.store.database, prefix: makeDiscardedRowsPrefix(g.id, generation)}
-	err := list.Scan(nil, nil, func(prefix, _ []byte) (bool, error) {
-		prefixes = append(prefixes, slices.Clone(prefix))
-		return true, nil
-	})
-	if len(prefixes) > 0 {
-		g.rowDiscards.pushItems(prefixes...)
-	}
-	return err
-}
-
-// locatedRow is the key of an attached row, and its encoded rowLocation.
+// locatedRow is the key of an attached row, and its encoded raftstore.RowLocation.
 type locatedRow struct{ key, location []byte }
 
 // fileRows lists rows of one file, whose keys and values have size bytes.
@@ -85,9 +53,8 @@ func (g *Group) rewriteRowFiles(prefixes [][]byte) error {
 	// After this write, no row is added to the selected files.
 	isSelected := map[uint64]bool{}
 	if err := g.service.runWrite(func(batch *Batch) {
-		batch.recordError(g.rowFiles.finishOutput())
-		for _, file := range g.rowFiles.files {
-			isSelected[file.Number] = discardedShareDivisor*discarded[file.Number].size >= file.Size
+		for number, size := range g.rowFiles.FinishFiles(batch) {
+			isSelected[number] = discardedShareDivisor*discarded[number].size >= size
 		}
 	}); err != nil {
 		return err
@@ -118,16 +85,16 @@ func (g *Group) listRowsByFile(
 ) (map[uint64]fileRows, error) {
 	files := map[uint64]fileRows{}
 	addRow := func(key, encoded []byte) (bool, error) {
-		location, err := decodeRowLocation(encoded)
-		if file := files[location.fileNumber]; isSelected(key, location.fileNumber) {
+		location, err := raftstore.DecodeRowLocation(encoded)
+		if file := files[location.FileNumber]; isSelected(key, location.FileNumber) {
 			file.rows = append(file.rows, locatedRow{slices.Clone(key), slices.Clone(encoded)})
-			file.size += int64(len(key) + location.size)
-			files[location.fileNumber] = file
+			file.size += int64(len(key) + location.Size)
+			files[location.FileNumber] = file
 		}
 		return true, err
 	}
-	return files, g.service.store.readSnapshot(func(source pebble.Reader) (err error) {
-		locations := g.newReader(source, 0).getRowLocations()
+	return files, g.service.store.ReadSnapshot(func(source pebble.Reader) (err error) {
+		locations := g.newLocationReader(source)
 		locations.SetContext(g.service.lifetime)
 		for _, prefix := range prefixes {
 			err = cmp.Or(err, locations.Scan(prefix, GetPrefixEnd(prefix), addRow))
@@ -138,16 +105,16 @@ func (g *Group) listRowsByFile(
 
 // moveRows appends the rows of file to the newest file.
 func (g *Group) moveRows(file fileRows) error {
-	values := rowReader{files: g.rowFiles}
-	defer values.close()
+	values := g.rowFiles.NewRowReader()
+	defer values.Close()
 	for remaining := file.rows; len(remaining) > 0; {
-		if file.size > moveBatchSize && g.service.store.space.getOwnSpace().IsExhausted {
+		if file.size > moveBatchSize && g.service.store.IsExhausted() {
 			return errNoSpaceToMoveRows
 		}
 		var copies []AttachedRows
 		for size := 0; size < moveBatchSize && len(copies) < len(remaining); {
 			row := remaining[len(copies)]
-			value, err := values.readValue(row.location)
+			value, err := values.ReadValue(row.location)
 			if err != nil {
 				return err
 			}
@@ -158,7 +125,7 @@ func (g *Group) moveRows(file fileRows) error {
 		remaining = remaining[len(copies):]
 		if err := g.service.runWrite(func(batch *Batch) {
 			for index, row := range moved {
-				g.moveRow(batch, row.key, row.location, copies[index])
+				g.rowFiles.MoveRow(batch, row.key, row.location, copies[index])
 			}
 		}); err != nil {
 			return err
@@ -169,15 +136,26 @@ func (g *Group) moveRows(file fileRows) error {
 
 // deleteFileRows deletes rows, and the file with number if they are its last.
 func (g *Group) deleteFileRows(number uint64, rows []locatedRow, areLast bool) error {
-	var obsolete []rowFile
+	var obsolete []raftstore.RowFile
 	err := g.service.runWrite(func(batch *Batch) {
 		for _, row := range rows {
-			batch.Delete(append(makeGroupKey(rowKeyTag, g.id), row.key...))
+			batch.Delete(append(raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), row.key...))
 		}
-		obsolete = g.rowFiles.deleteFiles(batch, func(file rowFile) bool { return areLast && file.Number == number })
+		if areLast {
+			obsolete = g.rowFiles.DeleteFile(batch, number)
+		}
 	})
 	if err == nil {
 		g.fileRemovals.pushItems(obsolete...)
 	}
 	return err
+}
+
+// queueRowDeletion deletes the attached rows in files that are below upper, which is unbounded if nil.
+func (g *Group) queueRowDeletion(upper []byte) {
+	var obsolete []raftstore.RowFile
+	g.service.writes.pushItems(logWrite{
+		write:     func(batch *Batch) { obsolete = g.rowFiles.DeleteRows(batch, upper) },
+		onDurable: func() { g.fileRemovals.pushItems(obsolete...) },
+	})
 }

@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/raftstore/pebblefs"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 )
 
-// A key has one value on every replica, and the local rowLocation has its checksum. So a damaged attached row is read
+// A key has one value on every replica, and the local location has its checksum. So a damaged attached row is read
 // from any node that has it, whatever the state of that node's replica, and affects no other row.
 
 const (
@@ -30,30 +30,12 @@ var (
 		Name: "consensus.v1.ReadRow", Lane: transport.BulkLane,
 	}
 
-	errRowUnreadable = errors.New("a stored block is unreadable")
-	errRowLost       = errors.New("no replica has an intact copy")
-	errRowDeleted    = errors.New("the attached row has been deleted")
+	errRowDeleted = errors.New("the attached row has been deleted")
 )
-
-// rowDigest identifies the value of an attached row.
-type rowDigest struct {
-	Key      []byte
-	Size     int
-	Checksum uint64
-}
-
-func (d *rowDigest) isValue(value []byte) bool {
-	return len(value) == d.Size && xxh3.Hash(value) == d.Checksum
-}
-
-func newRowDigest(key, encodedLocation []byte) (rowDigest, error) {
-	location, err := decodeRowLocation(encodedLocation)
-	return rowDigest{Key: slices.Clone(key), Size: location.size, Checksum: location.checksum}, err
-}
 
 type readRowRequest struct {
 	Group GroupID
-	Row   rowDigest
+	Row   raftstore.RowDigest
 }
 
 type readRowResponse struct {
@@ -68,21 +50,21 @@ func (s *Service) handleReadRow(ctx context.Context, request *readRowRequest) (*
 		return nil, fmt.Errorf("group %d is not loaded yet", request.Group)
 	}
 	value, err := groups[index].readLocalRow(request.Row.Key)
-	if err == nil && request.Row.isValue(value) {
+	if err == nil && request.Row.IsValue(value) {
 		return &readRowResponse{IsFound: true, Value: value}, nil
 	}
-	if err != nil && !errors.Is(err, errRowUnreadable) && !errors.Is(err, errRowDeleted) {
+	if err != nil && !errors.Is(err, raftstore.ErrRowUnreadable) && !errors.Is(err, errRowDeleted) {
 		return nil, err
 	}
-	value, err = s.store.searchQuarantines(ctx, request.Group, &request.Row)
+	value, err = s.store.SearchQuarantines(ctx, request.Group, &request.Row)
 	return &readRowResponse{IsFound: value != nil, Value: value}, err
 }
 
-// getRowLocation returns the current encoded rowLocation of key, or errRowDeleted.
+// getRowLocation returns the current encoded raftstore.RowLocation of key, or errRowDeleted.
 func (g *Group) getRowLocation(key []byte) (location []byte, err error) {
-	if g.service.store.isOpen() {
-		err = g.service.store.readSnapshot(func(source pebble.Reader) (err error) {
-			location, err = g.newReader(source, 0).getRowLocations().Get(key)
+	if g.service.store.IsOpen() {
+		err = g.service.store.ReadSnapshot(func(source pebble.Reader) (err error) {
+			location, err = g.newLocationReader(source).Get(key)
 			return err
 		})
 	}
@@ -94,7 +76,7 @@ func (g *Group) getRowLocation(key []byte) (location []byte, err error) {
 
 // readLocalRow returns a copy of this node's value of key.
 func (g *Group) readLocalRow(key []byte) (value []byte, err error) {
-	defer g.rowFiles.pinFiles()()
+	defer g.rowFiles.PinFiles()()
 	location, err := g.getRowLocation(key)
 	if errors.Is(err, errRowDeleted) {
 		// A row of format version 3 is a key of the state machine.
@@ -105,9 +87,9 @@ func (g *Group) readLocalRow(key []byte) (value []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	values := rowReader{files: g.rowFiles}
-	defer values.close()
-	if value, err = values.readValue(location); err != nil {
+	values := g.rowFiles.NewRowReader()
+	defer values.Close()
+	if value, err = values.ReadValue(location); err != nil {
 		g.recordDamagedRow(key, err)
 		return nil, err
 	}
@@ -116,13 +98,13 @@ func (g *Group) readLocalRow(key []byte) (value []byte, err error) {
 
 // recoverRow returns the value of the row whose read at location has failed with cause, and restores the local copy.
 func (g *Group) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
-	digest, err := newRowDigest(key, location)
+	digest, err := raftstore.NewRowDigest(key, location)
 	if err != nil {
 		return nil, err
 	}
 	g.recordDamagedRow(key, cause)
 	value, err := g.fetchRow(cmp.Or(ctx, g.service.lifetime), digest, g.GetStatus().Replicas)
-	if g.damage.setLost(key, errors.Is(err, errRowLost)); err != nil {
+	if g.damage.setLost(key, errors.Is(err, raftstore.ErrRowLost)); err != nil {
 		return nil, fmt.Errorf("%w: %w", cause, err)
 	}
 	g.queueRowRepair(digest.Key, slices.Clone(location), value)
@@ -133,15 +115,15 @@ func (g *Group) recoverRow(ctx context.Context, key, location []byte, cause erro
 func (g *Group) waitForRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
 	for {
 		value, err := g.recoverRow(ctx, key, location, cause)
-		if err == nil || errors.Is(err, errRowLost) || pebblefs.IsCorruption(err) ||
+		if err == nil || errors.Is(err, raftstore.ErrRowLost) || pebblefs.IsCorruption(err) ||
 			host.Sleep(g.service.lifetime, rowFetchRetryDelay) != nil {
 			return value, err
 		}
 	}
 }
 
-// fetchRow asks this node and all replicas at once. It returns errRowLost if all have answered without the value.
-func (g *Group) fetchRow(ctx context.Context, digest rowDigest, replicas []ReplicaStatus) ([]byte, error) {
+// fetchRow asks this node and all replicas at once. It returns ErrRowLost if all have answered without the value.
+func (g *Group) fetchRow(ctx context.Context, digest raftstore.RowDigest, replicas []ReplicaStatus) ([]byte, error) {
 	s, request := g.service, &readRowRequest{Group: g.id, Row: digest}
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -166,16 +148,21 @@ func (g *Group) fetchRow(ctx context.Context, digest rowDigest, replicas []Repli
 			})
 		}
 	}
-	failure := errRowLost
+	failure := raftstore.ErrRowLost
 	if len(replicas) == 0 {
 		failure = errors.New("the replica knows no other member yet")
 	}
 	for range callCount {
 		if next := <-results; next.err != nil {
 			failure = fmt.Errorf("ask the other replicas: %w", next.err)
-		} else if next.response.IsFound && digest.isValue(next.response.Value) {
+		} else if next.response.IsFound && digest.IsValue(next.response.Value) {
 			return next.response.Value, nil
 		}
 	}
 	return nil, failure
+}
+
+// newLocationReader returns the view of source that has the encoded location of each attached row.
+func (g *Group) newLocationReader(source pebble.Reader) *Reader {
+	return raftstore.NewReader(source, raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), g.getGate())
 }

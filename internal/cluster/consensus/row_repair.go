@@ -1,12 +1,11 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"sync"
 	"time"
 
-	"flowdedup/internal/platform/host"
+	"flowdedup/internal/cluster/raftstore"
 )
 
 // maxQueuedRepairSize bounds the recovered values that wait for the log writer or for verifyRepairs.
@@ -54,7 +53,7 @@ func (b *repairBackoff) recordResult(isReadable bool) {
 // queueRowRepair appends value to the newest file, unless its row has left location.
 func (g *Group) queueRowRepair(key, location, value []byte) {
 	s, size := g.service, int64(len(value))
-	if s.queuedRepairBytes.Add(size) > maxQueuedRepairSize || s.store.space.getOwnSpace().IsExhausted ||
+	if s.queuedRepairBytes.Add(size) > maxQueuedRepairSize || s.store.IsExhausted() ||
 		!g.repairBackoff.admitRepair() {
 		s.queuedRepairBytes.Add(-size)
 		return
@@ -63,9 +62,9 @@ func (g *Group) queueRowRepair(key, location, value []byte) {
 	rows.AddRow(key, value)
 	s.writes.pushItems(logWrite{
 		write: func(batch *Batch) {
-			if g.moveRow(batch, key, location, rows) {
+			if g.rowFiles.MoveRow(batch, key, location, rows) {
 				s.metrics.repairedRows.Inc()
-				if g.rowFiles.detectShortFile(location) {
+				if g.rowFiles.DetectShortFile(location) {
 					g.damage.requestVerification()
 				}
 			}
@@ -74,25 +73,14 @@ func (g *Group) queueRowRepair(key, location, value []byte) {
 	})
 }
 
-// moveRow appends row, which has only key, if key is still at location. Only the log writer calls it.
-func (g *Group) moveRow(batch *Batch, key, location []byte, row AttachedRows) (isMoved bool) {
-	current, err := g.newReader(g.service.store.database, 0).getRowLocations().Get(key)
-	// Without files, an earlier write of this batch has deleted every row.
-	if batch.recordError(err); !bytes.Equal(current, location) || len(g.rowFiles.files) == 0 {
-		return false
-	}
-	batch.recordError(g.rowFiles.appendRows(batch, row.data))
-	return true
-}
-
 // verifyRepairs reads the rows of repairs from the disk, and removes the readable ones from g.damage.
 func (g *Group) verifyRepairs(repairs []rowRepair) {
 	areReadable, uncachedNumber := true, uint64(0)
 	for _, repair := range repairs {
 		encoded, _ := g.getRowLocation(repair.key) // readLocalRow reports the error.
-		if location, err := decodeRowLocation(encoded); err == nil && location.fileNumber != uncachedNumber {
-			uncachedNumber = location.fileNumber
-			host.DropCachedPages(g.service.store.disk, g.rowFiles.getPath(uncachedNumber))
+		if location, err := raftstore.DecodeRowLocation(encoded); err == nil && location.FileNumber != uncachedNumber {
+			uncachedNumber = location.FileNumber
+			g.rowFiles.DropCachedPages(uncachedNumber)
 		}
 		if _, err := g.readLocalRow(repair.key); err == nil || errors.Is(err, errRowDeleted) {
 			g.damage.removeKey(repair.key)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -53,7 +54,8 @@ type Config struct {
 type Service struct {
 	config  Config
 	metrics metrics
-	store   *store
+	store   *raftstore.Store
+	space   *spaceTracker
 	writes  *workQueue[logWrite]
 	// queuedCommandBytes is the approximate size of the commands in writes.
 	queuedCommandBytes atomic.Int64
@@ -84,10 +86,9 @@ type Service struct {
 
 	// The event loop owns the remaining fields.
 	startedGroups map[GroupID]*Group
-	// storedRecords and storedQuarantines hold what was found on disk, for the start of each group.
-	storedRecords     map[GroupID]replicaRecord
-	storedQuarantines map[GroupID]*quarantinedReplica
-	peers             map[model.NodeID]*peerState
+	// stored holds what was found on disk, for the start of each group.
+	stored raftstore.Replicas
+	peers  map[model.NodeID]*peerState
 	// stagedOutboxes lists the outboxes that received messages in this iteration of the event loop.
 	stagedOutboxes []*outbox
 }
@@ -107,25 +108,16 @@ func New(config Config) (*Service, error) {
 		peers:          map[model.NodeID]*peerState{},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	pacer := &compactionPacer{FS: config.Gate.WrapPebbleDisk(config.Host.Disk), ctx: s.lifetime}
-	s.store = newStore(pacer, config.Directory, databaseName, config.Logger)
-	pacer.resumeTime = &s.store.compactionResumeTime
-	s.store.memoryBudget, s.store.diskBudget, s.store.failed = config.MemoryBudget, config.DiskBudget, notify.NewSignal()
-	s.store.space = spaceTracker{
-		measured: notify.NewSignal(), updated: notify.NewSignal(), reports: map[model.NodeID]spaceReport{},
-	}
 	s.writes = newWorkQueue(&s.workers, s.commitWrites)
 	var err error
-	if s.storedRecords, err = s.store.openExisting(); err == nil && s.store.database != nil {
-		s.store.measureUsage()
-		s.storedQuarantines, err = readQuarantinedReplicas(s.store.database)
-		if err = errors.Join(err, s.store.loadRowFiles()); err != nil {
-			err = errors.Join(err, s.store.close())
-		}
-	}
+	s.store, s.stored, err = raftstore.Open(s.lifetime, raftstore.Config{
+		Disk: config.Gate.WrapPebbleDisk(config.Host.Disk), Directory: config.Directory, Logger: config.Logger,
+		MemoryBudget: config.MemoryBudget, DiskBudget: config.DiskBudget,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open Raft store in %s: %w", config.Directory, err)
 	}
+	s.space = &spaceTracker{store: s.store, reports: map[model.NodeID]spaceReport{}}
 	controlMethod.Handle(config.Transport, s.handleDelivery)
 	bulkMethod.Handle(config.Transport, s.handleDelivery)
 	probeMethod.Handle(config.Transport, s.handleProbe)
@@ -140,10 +132,10 @@ func New(config Config) (*Service, error) {
 
 // Run drives the replicas until ctx ends, which returns nil, or until the disk fails.
 func (s *Service) Run(ctx context.Context) error {
-	s.workers.Go(s.reclaimSpace)
+	s.workers.Go(func() { s.store.ReclaimSpace(s.lifetime) })
 	s.workers.Go(s.repairRows)
 	s.workers.Go(s.scrubStore)
-	s.workers.Go(func() { s.store.files.SyncMirrors(s.lifetime) })
+	s.workers.Go(func() { s.store.SyncMirrors(s.lifetime) })
 	s.runEventLoop(ctx)
 	for _, group := range s.listGroups() {
 		group.stopReplica()
@@ -152,14 +144,14 @@ func (s *Service) Run(ctx context.Context) error {
 	closed := make(chan error, 1)
 	go func() {
 		s.workers.Wait()
-		closed <- s.store.close()
+		closed <- s.store.Close()
 	}()
 	for {
 		select {
 		case err := <-closed:
-			return errors.Join(s.store.getFailure(), err)
+			return errors.Join(s.store.GetFailure(), err)
 		case <-time.After(failedShutdownTimeout):
-			if err := s.store.getFailure(); err != nil {
+			if err := s.store.GetFailure(); err != nil {
 				return err
 			}
 		}
@@ -168,7 +160,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // GetStoredBytes returns the disk usage of the store.
 func (s *Service) GetStoredBytes() int64 {
-	return s.store.storedBytes.Load() + s.store.rowFileBytes.Load()
+	return s.store.GetStoredBytes()
 }
 
 // OpenGroup returns this node's handle of a group. Every node calls it once per group, before or
@@ -177,7 +169,8 @@ func (s *Service) OpenGroup(id GroupID, machine StateMachine) *Group {
 	group := newGroup(s, id, machine)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.groups = append(s.groups, group); group.rowFiles.hasShortFile {
+	s.groups = append(s.groups, group)
+	if group.rowFiles.WasTruncated() {
 		s.damageFound.NotifyOne()
 	}
 	s.groupsChanged.NotifyOne()
@@ -216,15 +209,15 @@ func (s *Service) runEventLoop(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.store.failed:
-			if s.store.getFailure() != nil {
+		case <-s.store.WatchFailure():
+			if s.store.GetFailure() != nil {
 				return
 			}
 		case <-s.groupsChanged:
 			s.refreshGroups()
 		case <-timer.C:
 			isTickScheduled = false
-			s.store.space.writeDelay.Store(int64(s.writes.getDelay()))
+			s.space.writeDelay.Store(int64(s.writes.getDelay()))
 			s.visitReplicas((*replica).handleTick)
 		case event := <-s.events:
 			event()
@@ -246,7 +239,7 @@ func (s *Service) recoverLogReadFailure() {
 	switch value := recover().(type) {
 	case nil:
 	case logReadFailure:
-		_ = s.store.recordFailure(value.err)
+		_ = s.store.RecordFailure(value.err)
 	default:
 		panic(value)
 	}
@@ -265,13 +258,13 @@ func (s *Service) refreshGroups() {
 	for _, group := range s.listGroups() {
 		if s.startedGroups[group.id] == nil {
 			s.startedGroups[group.id] = group
-			group.quarantined = s.storedQuarantines[group.id]
+			group.quarantined = s.stored.Quarantined[group.id]
 			if group.quarantined != nil {
 				group.isMergePending = true
 				s.workers.Go(group.mergeQuarantines)
 			}
-			if record, isStored := s.storedRecords[group.id]; isStored {
-				delete(s.storedRecords, group.id)
+			if record, isStored := s.stored.Records[group.id]; isStored {
+				delete(s.stored.Records, group.id)
 				group.mayHaveHistory = true
 				group.restartReplica(record, nil)
 			}

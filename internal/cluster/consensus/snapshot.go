@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/host"
 )
@@ -43,7 +44,7 @@ type snapshotChunk struct {
 	OfferedKeys     [][]byte `cbor:",omitempty"`
 	HasAttachedRows bool     `cbor:",omitempty"`
 	// DamagedRows are offered rows that the receiver lacks and the sender cannot recover. The response confirms each.
-	DamagedRows []rowDigest `cbor:",omitempty"`
+	DamagedRows []raftstore.RowDigest `cbor:",omitempty"`
 	// rows is in the format of AttachedRows.
 	rows []byte
 }
@@ -53,7 +54,7 @@ type transferReply func(isMissing []bool, err error)
 
 func (c *snapshotChunk) decodeRows(data []byte) error {
 	c.rows = slices.Clone(data)
-	_, err := visitRows(c.rows, func(_, _ []byte, _ int) {})
+	_, err := raftstore.VisitRows(c.rows, func(_, _ []byte, _ int) {})
 	return err
 }
 
@@ -66,7 +67,7 @@ type outgoingTransfer struct {
 	id, nextSequence uint64
 	fencingEpoch     uint64
 	// sourceLast is delivery.SourceLast.
-	sourceLast *logPosition
+	sourceLast *raftstore.Position
 }
 
 func (r *replica) newTransfer(peer *peerState, message *raftpb.Message) *outgoingTransfer {
@@ -127,34 +128,35 @@ func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 	generation := g.loadedGeneration.Load()
 	// A transfer can take hours, for which expired files must not stay on the disk.
 	return g.readUnpinned(generation, func(reader *Reader) error {
-		applied, err := readAppliedPosition(reader.source, g.id, *generation)
+		source := raftstore.GetSource(reader)
+		applied, err := raftstore.ReadAppliedPosition(source, g.id, *generation)
 		if err != nil {
 			return err
 		}
 		// The membership is read after the state, so it includes every change up to the applied position.
-		current, err := callEventLoop(ctx, g.service, func(reply func(membership, error)) {
+		current, err := callEventLoop(ctx, g.service, func(reply func(raftstore.Membership, error)) {
 			reply(g.record.Membership, ctx.Err())
 		})
 		if err != nil {
 			return err
 		}
 		if applied.Index == 0 {
-			applied = getFoundingPosition()
+			applied = raftstore.GetFoundingPosition()
 		}
 		o.message.Snapshot = &raftpb.Snapshot{
 			Data:     codec.Encode(current),
-			Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term, ConfState: current.getConfState()},
+			Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term, ConfState: current.GetConfState()},
 		}
-		if err := o.offerAttachedRows(ctx, reader); err != nil {
+		if err := o.offerAttachedRows(ctx, g.newLocationReader(source)); err != nil {
 			return err
 		}
-		return o.sendKeys(ctx, &Reader{source: reader.source, prefix: makeStatePrefix(g.id, *generation), gate: g.getGate()})
+		return o.sendKeys(ctx, raftstore.NewReader(source, raftstore.MakeStatePrefix(g.id, *generation), g.getGate()))
 	})
 }
 
 func (o *outgoingTransfer) offerAttachedRows(ctx context.Context, reader *Reader) error {
 	var keys, locations [][]byte
-	err := reader.getRowLocations().Scan(nil, nil, func(key, location []byte) (shouldContinue bool, err error) {
+	err := reader.Scan(nil, nil, func(key, location []byte) (shouldContinue bool, err error) {
 		keys, locations = append(keys, slices.Clone(key)), append(locations, slices.Clone(location))
 		if len(keys) == maxOfferedKeys {
 			keys, locations, err = nil, nil, o.sendMissingRows(ctx, keys, locations)
@@ -173,17 +175,17 @@ func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations 
 	if err != nil || len(isMissing) != len(keys) {
 		return cmp.Or(err, fmt.Errorf("the response covers %d of %d offered rows", len(isMissing), len(keys)))
 	}
-	values, chunk := rowReader{files: o.group.rowFiles}, snapshotChunk{HasAttachedRows: true}
-	defer values.close()
+	values, chunk := o.group.rowFiles.NewRowReader(), snapshotChunk{HasAttachedRows: true}
+	defer values.Close()
 	for index, key := range keys {
 		if !isMissing[index] {
 			continue
 		}
-		value, err := values.readValue(locations[index])
-		if errors.Is(err, errRowUnreadable) {
+		value, err := values.ReadValue(locations[index])
+		if errors.Is(err, raftstore.ErrRowUnreadable) {
 			value, err = o.recoverRow(ctx, key, locations[index], err)
 		}
-		if errors.Is(err, errRowUnreadable) {
+		if errors.Is(err, raftstore.ErrRowUnreadable) {
 			err = o.sendDamagedRow(ctx, key, locations[index])
 		} else if err == nil {
 			err = o.addRow(ctx, &chunk, key, value)
@@ -202,7 +204,7 @@ func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations 
 // omits the rows of this one.
 func (o *outgoingTransfer) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
 	// The row may have moved to another file.
-	if value, err := o.group.readLocalRow(key); !errors.Is(err, errRowUnreadable) {
+	if value, err := o.group.readLocalRow(key); !errors.Is(err, raftstore.ErrRowUnreadable) {
 		return value, err
 	}
 	return o.group.recoverRow(ctx, key, location, cause)
@@ -210,11 +212,11 @@ func (o *outgoingTransfer) recoverRow(ctx context.Context, key, location []byte,
 
 // sendDamagedRow lets the transfer continue without a row, so that the receiver gets a copy of all others.
 func (o *outgoingTransfer) sendDamagedRow(ctx context.Context, key, location []byte) error {
-	digest, err := newRowDigest(key, location)
+	digest, err := raftstore.NewRowDigest(key, location)
 	if err != nil {
 		return err
 	}
-	confirmations, err := o.sendChunk(ctx, snapshotChunk{DamagedRows: []rowDigest{digest}})
+	confirmations, err := o.sendChunk(ctx, snapshotChunk{DamagedRows: []raftstore.RowDigest{digest}})
 	if err == nil && len(confirmations) == 0 {
 		return fmt.Errorf("row %x is damaged, which the receiver's release cannot record", key)
 	}

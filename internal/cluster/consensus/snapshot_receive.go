@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/codec"
 )
 
@@ -41,9 +42,9 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 	generation := record.Generation + 1
 	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
 		if chunk.HasAttachedRows {
-			batch.recordError(r.group.rowFiles.appendRows(batch, chunk.rows))
+			r.group.rowFiles.WriteAttachedRows(batch, chunk.rows)
 		} else {
-			batch.setRows(makeStatePrefix(r.group.id, generation), chunk.rows)
+			batch.SetRows(raftstore.MakeStatePrefix(r.group.id, generation), chunk.rows)
 		}
 	}})
 	if chunk.IsLast {
@@ -54,16 +55,16 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 	}
 }
 
-func (r *replica) receiveDamagedRows(rows []rowDigest, reply transferReply) {
+func (r *replica) receiveDamagedRows(rows []raftstore.RowDigest, reply transferReply) {
 	r.service.writes.pushItems(logWrite{
 		write: func(batch *Batch) {
 			for _, row := range rows {
-				r.group.appendPlaceholder(batch, row)
+				r.group.rowFiles.AppendPlaceholder(batch, row)
 			}
 		},
 		onDurable: func() {
 			for _, row := range rows {
-				r.group.recordDamagedRow(row.Key, errRowUnreadable)
+				r.group.recordDamagedRow(row.Key, raftstore.ErrRowUnreadable)
 			}
 			reply(slices.Repeat([]bool{true}, len(rows)), nil)
 		},
@@ -79,12 +80,12 @@ func (r *replica) answerOffer(chunk *snapshotChunk, reply transferReply) {
 	}
 	findMissingRows := func() {
 		isMissing := slices.Repeat([]bool{true}, len(chunk.OfferedKeys))
-		values := rowReader{files: r.group.rowFiles}
-		defer values.close()
-		reply(isMissing, s.store.readSnapshot(func(source pebble.Reader) error {
-			return r.group.newReader(source, 0).getRowLocations().VisitValues(chunk.OfferedKeys,
+		values := r.group.rowFiles.NewRowReader()
+		defer values.Close()
+		reply(isMissing, s.store.ReadSnapshot(func(source pebble.Reader) error {
+			return r.group.newLocationReader(source).VisitValues(chunk.OfferedKeys,
 				func(index int, location []byte) {
-					_, err := values.readValue(location)
+					_, err := values.ReadValue(location)
 					isMissing[index] = err != nil
 				})
 		}))
@@ -107,7 +108,7 @@ func (r *replica) discardIncomingSnapshot() {
 
 func (g *Group) clearNextGeneration() {
 	g.isMerging = false
-	prefix := makeStatePrefix(g.id, g.record.Generation+1)
+	prefix := raftstore.MakeStatePrefix(g.id, g.record.Generation+1)
 	g.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
 }
 
@@ -116,9 +117,9 @@ func (g *Group) clearNextGeneration() {
 func (r *replica) installSnapshot(snapshot *raftpb.Snapshot) func() error {
 	record := &r.group.record
 	record.Generation++
-	record.Membership = membership{}
+	record.Membership = raftstore.Membership{}
 	checkLogRead(codec.Decode(snapshot.Data, &record.Membership))
-	r.log.resetTo(logPosition{Term: snapshot.Metadata.GetTerm(), Index: snapshot.Metadata.GetIndex()})
+	r.log.resetTo(raftstore.Position{Term: snapshot.Metadata.GetTerm(), Index: snapshot.Metadata.GetIndex()})
 	r.appliedIndex = record.Truncated.Index
 	r.service.metrics.snapshotsInstalled.Inc()
 	r.logger.Info("installing Raft snapshot", "index", r.appliedIndex)

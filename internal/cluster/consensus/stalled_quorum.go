@@ -15,7 +15,7 @@ func (r *replica) isUsableWhileStalled(request *delivery, message *raftpb.Messag
 
 // isPeerStalled reports whether the replica id has reported that its writes are stalled.
 func (r *replica) isPeerStalled(id uint64) bool {
-	space := &r.service.store.space
+	space := r.service.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()
 	return space.reports[r.getPeer(id).node].WriteDelay > writeStallTimeout
@@ -24,7 +24,7 @@ func (r *replica) isPeerStalled(id uint64) bool {
 // hasWritableMajority reports whether most voters of a leader's group complete their writes. The lower timeout covers
 // followers that stall shortly after the leader.
 func (r *replica) hasWritableMajority() bool {
-	space := &r.service.store.space
+	space := r.service.space
 	space.mutex.Lock()
 	defer space.mutex.Unlock()
 	return space.hasMajority(r.group.GetStatus(), func(voter reportedSpace) bool {

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"fmt"
+
+	"flowdedup/internal/cluster/raftstore"
 )
 
 // GetStatus returns this node's view of the group. It is cheap.
@@ -36,7 +38,7 @@ func (r *replica) publishStatus() {
 	}
 	for index, m := range record.Membership.Members {
 		m.Address = r.getPeer(m.ID).address
-		status.Replicas[index] = ReplicaStatus{Peer: m.Peer, IsLearner: !m.isVoter()}
+		status.Replicas[index] = ReplicaStatus{Peer: m.Peer, IsLearner: !m.IsVoter()}
 	}
 	r.group.status.Store(status)
 }
@@ -62,7 +64,7 @@ func (r *replica) describeWait() string {
 func (l *leadership) describeWait() string {
 	current := l.replica.group.record.Membership
 	for _, peer := range l.replica.group.placement.Desired {
-		if current.getMemberOnNode(peer.Node).ID == 0 {
+		if current.GetMemberOnNode(peer.Node).ID == 0 {
 			return fmt.Sprintf("the addition of a replica on node %s", peer.Node)
 		}
 	}
@@ -70,11 +72,12 @@ func (l *leadership) describeWait() string {
 		if l.isDesired(m) && !l.isActive(m) {
 			return fmt.Sprintf("a response from node %s", m.Node)
 		}
-		if !m.isVoter() || (l.isActive(m) && l.getFollower(m.ID).matchIndex < l.firstIndex) {
+		if !m.IsVoter() || (l.isActive(m) && l.getFollower(m.ID).matchIndex < l.firstIndex) {
 			return fmt.Sprintf("replication to node %s", m.Node)
 		}
 	}
-	if undesired := findFirst(current.Members, func(m member) bool { return !l.isDesired(m) }); undesired.ID != 0 {
+	undesired := findFirst(current.Members, func(m raftstore.Member) bool { return !l.isDesired(m) })
+	if undesired.ID != 0 {
 		return fmt.Sprintf("the removal of the replica on node %s", undesired.Node)
 	}
 	return ""

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,21 +17,30 @@ var (
 	ErrOutcomeUnknown = errors.New("leadership ended before the command was applied")
 )
 
-// GroupID identifies a Raft group within the cluster.
-type GroupID uint32
+// These types are part of this package's interface, so that its users need not know the store.
+type (
+	// GroupID identifies a Raft group within the cluster.
+	GroupID = raftstore.GroupID
+	// Peer identifies the data directory of a node, and how to reach it.
+	Peer = raftstore.Peer
+	// Reader is a consistent view of a StateMachine's keys.
+	Reader = raftstore.Reader
+	// Batch collects the writes of a StateMachine.
+	Batch = raftstore.Batch
+	// AttachedRows are immutable values that accompany a proposal.
+	AttachedRows = raftstore.AttachedRows
+	// DiskSpace describes a node's disk.
+	DiskSpace = raftstore.DiskSpace
+)
 
 // MetadataGroup is the group that holds the cluster metadata.
-const MetadataGroup GroupID = 0
+const MetadataGroup = raftstore.MetadataGroup
+
+// GetPrefixEnd returns the lowest key above all keys that start with prefix, or nil if there is none.
+func GetPrefixEnd(prefix []byte) []byte { return raftstore.GetPrefixEnd(prefix) }
 
 // GetShardGroup returns the group that holds a registry shard.
 func GetShardGroup(shard model.Shard) GroupID { return GroupID(shard) + 1 }
-
-// Peer identifies the data directory of a node, and how to reach it.
-type Peer struct {
-	Node    model.NodeID
-	StoreID uint64
-	Address string
-}
 
 // Placement is the caller's declaration of where a group's replicas belong.
 type Placement struct {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/model"
 )
 
@@ -30,7 +31,7 @@ type validation struct {
 	isExempt bool
 	// voteFloor is the last position of the most advanced voter, voteFloorNode. The replica neither votes
 	// nor campaigns while its log ends before it.
-	voteFloor     logPosition
+	voteFloor     raftstore.Position
 	voteFloorNode model.NodeID
 	// obstacle completes the status text with the reason for which the last round failed.
 	obstacle   string
@@ -40,7 +41,7 @@ type validation struct {
 }
 
 func (r *replica) hasReachedVoteFloor() bool {
-	return r.log.getLastPosition().compare(r.validation.voteFloor) >= 0
+	return r.log.getLastPosition().Compare(r.validation.voteFloor) >= 0
 }
 
 func (r *replica) startValidation() {
@@ -88,7 +89,7 @@ func (r *replica) startProbes() {
 		addresses[desired.Node] = s.getPeer(desired.Node).address
 	}
 	for id, node := range r.senders {
-		if !r.group.record.Membership.hasRemoved(id) {
+		if !r.group.record.Membership.HasRemoved(id) {
 			addresses[node] = s.getPeer(node).address
 		}
 	}
@@ -106,18 +107,18 @@ func (r *replica) finishProbes(remote probeResults) {
 	record, state := &r.group.record, &r.validation
 	state.isProbing = false
 	local := &probeResponse{Node: r.service.config.Process.Node, Record: *record, Last: r.log.getLastPosition()}
-	local.Quarantined, local.HasQuarantine = r.group.quarantined, r.service.store.hasQuarantine
+	local.Quarantined, local.HasQuarantine = r.group.quarantined, r.service.store.HasQuarantine()
 	results := append(probeResults{local}, remote...)
 	// Only a node that holds a log proves that this replica is not the last copy.
 	if slices.ContainsFunc(remote, func(response *probeResponse) bool {
 		known := response.Record.Membership
-		return response.Last.Index > 0 && known.hasMember(response.Record.ID) && known.hasRemoved(r.id)
+		return response.Last.Index > 0 && known.HasMember(response.Record.ID) && known.HasRemoved(r.id)
 	}) {
 		r.logger.Info("deleting removed Raft replica")
-		next := replicaRecord{ID: r.id, IsRemoved: true, Membership: results.getMembership()}
+		next := raftstore.Record{ID: r.id, IsRemoved: true, Membership: results.getMembership()}
 		// As in resolveRecipient, a successor on this node starts empty. Unlike a tombstone, it keeps the attached rows.
-		if successor := next.Membership.getMemberOnNode(local.Node); successor.ID > r.id && r.group.id != MetadataGroup {
-			next = replicaRecord{ID: successor.ID}
+		if successor := next.Membership.GetMemberOnNode(local.Node); successor.ID > r.id && r.group.id != MetadataGroup {
+			next = raftstore.Record{ID: successor.ID}
 		}
 		r.group.resetReplica(next)
 		return
@@ -137,7 +138,7 @@ func (r *replica) finishProbes(remote probeResults) {
 func (r *replica) adoptBounds(mostAdvanced *probeResponse, term uint64) {
 	record, state := &r.group.record, &r.validation
 	// A later round lowers the floor if the voter that defined it has lost its log.
-	if r.node == nil || mostAdvanced.Last.compare(state.voteFloor) < 0 {
+	if r.node == nil || mostAdvanced.Last.Compare(state.voteFloor) < 0 {
 		state.voteFloor, state.voteFloorNode = mostAdvanced.Last, mostAdvanced.Node
 	}
 	if r.node == nil {
@@ -160,7 +161,7 @@ func (r *replica) findObstacle(results probeResults) string {
 	if slices.ContainsFunc(results, func(response *probeResponse) bool { return response.IsProberRolledBack }) {
 		return ", which has lost entries and is being replaced"
 	}
-	if !slices.ContainsFunc(results.listMembers(), func(m member) bool { return m.ID == r.id }) {
+	if !slices.ContainsFunc(results.listMembers(), func(m raftstore.Member) bool { return m.ID == r.id }) {
 		return ", which is not in the newest known membership"
 	}
 	if results.isProberLearner() || r.isInFoundingProcess() {

@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"flowdedup/internal/cluster/raftstore"
+)
 
 // In a message of format version 5, an entry's kind is its raftpb.EntryType, and its data is only the payload.
 
@@ -18,7 +22,8 @@ func (d *delivery) encodeMessage(buffer []byte, message *raftpb.Message) []byte 
 	}
 	for _, entry := range message.Entries {
 		converted.Entries = append(converted.Entries, &raftpb.Entry{
-			Term: entry.Term, Index: entry.Index, Type: raftpb.EntryType(getKind(entry)).Enum(), Data: getPayload(entry),
+			Term: entry.Term, Index: entry.Index,
+			Type: raftpb.EntryType(raftstore.GetKind(entry)).Enum(), Data: raftstore.GetPayload(entry),
 		})
 	}
 	return encodeProto(buffer, converted)
@@ -30,7 +35,7 @@ func (d *delivery) convertEntries(message *raftpb.Message) {
 		return
 	}
 	for index, entry := range message.Entries {
-		position := logPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		message.Entries[index] = copyEntry(position, entryKind(entry.GetType()), entry.Data)
+		position := raftstore.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		message.Entries[index] = raftstore.CopyEntry(position, raftstore.EntryKind(entry.GetType()), entry.Data)
 	}
 }

@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"bytes"
@@ -18,9 +18,9 @@ import (
 
 const searchWindowSize = 1 << 20
 
-// searchQuarantines returns the value of a row from a quarantined store's files, or nil. Such a store's database may be
+// SearchQuarantines returns the value of a row from a quarantined store's files, or nil. Such a store's database may be
 // unreadable, so it searches the files for the key, which precedes each value.
-func (s *store) searchQuarantines(ctx context.Context, group GroupID, row *rowDigest) ([]byte, error) {
+func (s *Store) SearchQuarantines(ctx context.Context, group GroupID, row *RowDigest) ([]byte, error) {
 	paths, err := s.listQuarantinedRowFiles(group)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func (s *store) searchQuarantines(ctx context.Context, group GroupID, row *rowDi
 	return nil, failure
 }
 
-func (s *store) listQuarantinedRowFiles(group GroupID) (paths []string, err error) {
+func (s *Store) listQuarantinedRowFiles(group GroupID) (paths []string, err error) {
 	directories, err := s.disk.List(s.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -65,7 +65,7 @@ func (s *store) listQuarantinedRowFiles(group GroupID) (paths []string, err erro
 }
 
 // readFirstKey returns nil if the start of the file is unreadable.
-func (s *store) readFirstKey(path string) (key []byte) {
+func (s *Store) readFirstKey(path string) (key []byte) {
 	if file, err := s.disk.Open(path); err == nil {
 		start := make([]byte, pebblefs.SectorSize)
 		size, _ := file.ReadAt(start, 0)
@@ -75,7 +75,7 @@ func (s *store) readFirstKey(path string) (key []byte) {
 	return slices.Clone(key)
 }
 
-func (s *store) searchFile(ctx context.Context, path string, row *rowDigest) (value []byte, err error) {
+func (s *Store) searchFile(ctx context.Context, path string, row *RowDigest) (value []byte, err error) {
 	info, err := s.disk.Stat(path)
 	if err != nil || int64(row.Size) > info.Size() || row.Size < 0 {
 		return nil, err
@@ -91,7 +91,7 @@ func (s *store) searchFile(ctx context.Context, path string, row *rowDigest) (va
 		pebblefs.ReadSkippingBadSectors(file, window, start)
 		for end := 0; bytes.Contains(window[end:], header); {
 			end += bytes.Index(window[end:], header) + len(header)
-			if pebblefs.ReadSkippingBadSectors(file, value, start+int64(end)); row.isValue(value) {
+			if pebblefs.ReadSkippingBadSectors(file, value, start+int64(end)); row.IsValue(value) {
 				return value, nil
 			}
 		}

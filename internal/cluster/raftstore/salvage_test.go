@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ import (
 
 const salvageValueSize = 100 << 10
 
-func restartStore(machine *simhost.Machine) *store {
+func restartStore(machine *simhost.Machine) *Store {
 	machine.Crash()
 	return newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 }
@@ -38,17 +38,17 @@ func writeGroups(t *testing.T, machine *simhost.Machine) simhost.File {
 	require.NoError(t, s.openDatabase())
 	batch := &Batch{writes: s.database.NewBatch()}
 	for group := GroupID(1); group <= 3; group++ {
-		record := replicaRecord{FormatVersion: formatVersion, ID: 7, Term: 5}
-		batch.Set(makeGroupKey(recordKeyTag, group), codec.Encode(record))
+		record := Record{FormatVersion: formatVersion, ID: 7, Term: 5}
+		batch.Set(MakeGroupKey(recordKeyTag, group), codec.Encode(record))
 		batch.Set(append(makeMachinePrefix(group, 0), 'x'), makeTestValue(group))
 		var rows AttachedRows
 		rows.AddRow([]byte("row"), makeTestValue(group))
-		require.NoError(t, s.getRowFiles(group).appendRows(batch, rows.data))
+		require.NoError(t, s.GetRowFiles(group).appendRows(batch, rows.data))
 	}
-	require.NoError(t, s.syncRowFiles(batch))
-	require.NoError(t, s.commitBatch(batch, pebble.Sync))
+	s.SyncRowFiles(batch)
+	require.NoError(t, s.CommitBatch(batch, pebble.Sync))
 	require.NoError(t, s.database.Flush())
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 	files := machine.ListFiles()
 	blob := files[slices.IndexFunc(files, func(file simhost.File) bool { return strings.HasSuffix(file.Path, ".blob") })]
 	require.NoError(t, s.disk.Remove(blob.Path+pebblefs.ParityExtension))
@@ -56,7 +56,7 @@ func writeGroups(t *testing.T, machine *simhost.Machine) simhost.File {
 	return blob
 }
 
-func openStore(t *testing.T, machine *simhost.Machine) (*store, map[GroupID]replicaRecord) {
+func openStore(t *testing.T, machine *simhost.Machine) (*Store, map[GroupID]Record) {
 	s := restartStore(machine)
 	records, err := s.openExisting()
 	require.NoError(t, err)
@@ -64,7 +64,7 @@ func openStore(t *testing.T, machine *simhost.Machine) (*store, map[GroupID]repl
 }
 
 // requireSalvagedGroups checks that only group 2 has lost its state, and that every group has its attached row.
-func requireSalvagedGroups(t *testing.T, s *store, records map[GroupID]replicaRecord) {
+func requireSalvagedGroups(t *testing.T, s *Store, records map[GroupID]Record) {
 	require.True(t, s.hasQuarantine)
 	require.Equal(t, []GroupID{1, 2, 3}, slices.Sorted(maps.Keys(records)))
 	require.NoError(t, s.loadRowFiles())
@@ -73,18 +73,18 @@ func requireSalvagedGroups(t *testing.T, s *store, records map[GroupID]replicaRe
 		require.NoError(t, err)
 		if group == 2 {
 			require.Nil(t, value)
-			require.Equal(t, replicaRecord{FormatVersion: formatVersion, ID: 7, Generation: 2}, record)
+			require.Equal(t, Record{FormatVersion: formatVersion, ID: 7, Generation: 2}, record)
 		} else {
 			require.Equal(t, makeTestValue(group), value)
 			require.EqualValues(t, 5, record.Term)
 		}
-		location, err := (&Reader{source: s.database}).Get(append(makeGroupKey(rowKeyTag, group), "row"...))
+		location, err := (&Reader{source: s.database}).Get(append(MakeGroupKey(RowKeyTag, group), "row"...))
 		require.NoError(t, err)
-		value, err = (&rowReader{files: s.getRowFiles(group)}).readValue(location)
+		value, err = (&RowReader{files: s.GetRowFiles(group)}).ReadValue(location)
 		require.NoError(t, err)
 		require.Equal(t, makeTestValue(group), value)
 	}
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 }
 
 func TestScrubFindsDamagedBlockAndOnlyItsGroupIsDropped(t *testing.T) {
@@ -94,16 +94,16 @@ func TestScrubFindsDamagedBlockAndOnlyItsGroupIsDropped(t *testing.T) {
 				machine := simhost.NewWorld(1).GetMachine("node")
 				blob := writeGroups(t, machine)
 				s, _ := openStore(t, machine)
-				s.verifyKeys(t.Context(), func(int) {})
-				require.NoError(t, s.getFailure())
+				s.VerifyKeys(t.Context(), func(int) {})
+				require.NoError(t, s.GetFailure())
 				if isBadSector {
 					machine.AddBadSector(blob.Path, blob.Size/2)
 				} else {
 					require.NoError(t, machine.FlipBit(blob.Path, blob.Size/2))
 				}
-				s.verifyKeys(t.Context(), func(int) {})
-				require.True(t, pebblefs.IsCorruption(s.getFailure()))
-				require.NoError(t, s.close())
+				s.VerifyKeys(t.Context(), func(int) {})
+				require.True(t, pebblefs.IsCorruption(s.GetFailure()))
+				require.NoError(t, s.Close())
 				s, records := openStore(t, machine)
 				requireSalvagedGroups(t, s, records)
 			})
@@ -121,8 +121,8 @@ func TestBriefReadErrorIsNoCorruption(t *testing.T) {
 		value, err := (&Reader{source: s.database}).Get(append(makeMachinePrefix(2, 0), 'x'))
 		require.NoError(t, err)
 		require.Equal(t, makeTestValue(2), value)
-		require.NoError(t, s.getFailure())
-		require.NoError(t, s.close())
+		require.NoError(t, s.GetFailure())
+		require.NoError(t, s.Close())
 	})
 }
 
@@ -142,7 +142,7 @@ func TestInterruptedSalvageIsCompleted(t *testing.T) {
 	blob := writeGroups(t, machine)
 	require.NoError(t, machine.FlipBit(blob.Path, blob.Size/2))
 	s := restartStore(machine)
-	require.Error(t, s.recordFailure(pebble.ErrCorruption))
+	require.Error(t, s.RecordFailure(pebble.ErrCorruption))
 	s = restartStore(machine)
 	var snapshots []simhost.Snapshot
 	s.replaceDisk(renameObserver{s.disk, func() { snapshots = append(snapshots, machine.TakeSnapshot()) }})
@@ -163,34 +163,34 @@ func TestScrubFindsATableThatIsDeletedWhileItIsOpen(t *testing.T) {
 		machine := simhost.NewWorld(1).GetMachine("node")
 		writeGroups(t, machine)
 		s, _ := openStore(t, machine)
-		s.verifyKeys(t.Context(), func(int) {})
-		require.NoError(t, s.getFailure())
+		s.VerifyKeys(t.Context(), func(int) {})
+		require.NoError(t, s.GetFailure())
 		require.NoError(t, s.disk.Rename(s.files.ListLiveTables(s.database)[index], "/elsewhere"))
-		s.verifyKeys(t.Context(), func(int) {})
-		require.True(t, pebblefs.IsCorruption(s.getFailure()))
-		require.NoError(t, s.close())
+		s.VerifyKeys(t.Context(), func(int) {})
+		require.True(t, pebblefs.IsCorruption(s.GetFailure()))
+		require.NoError(t, s.Close())
 	}
 }
 
 func TestSalvageDescribesAReplicaWhoseOutdatedKeysAreDamaged(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
-	s, group := restartStore(machine), &Group{id: 1}
+	s, group := restartStore(machine), GroupID(1)
 	require.NoError(t, s.openDatabase())
-	record := replicaRecord{FormatVersion: formatVersion, ID: 7, Term: 1, Truncated: getFoundingPosition()}
+	record := Record{FormatVersion: formatVersion, ID: 7, Term: 1, Truncated: GetFoundingPosition()}
 	for record.Commit = 2; ; record.Commit++ {
 		batch := &Batch{writes: s.database.NewBatch()}
-		batch.Set(makeGroupKey(recordKeyTag, group.id), codec.Encode(record))
-		group.writeEntry(batch, &raftpb.Entry{Term: &record.Term, Index: &record.Commit})
+		batch.Set(MakeGroupKey(recordKeyTag, group), codec.Encode(record))
+		s.GetRowFiles(group).WriteEntry(batch, &raftpb.Entry{Term: &record.Term, Index: &record.Commit})
 		for index := range 20 { // These separate the batch counters from the damaged block.
 			batch.Set([]byte{'e', byte(index)}, make([]byte, 1000))
 		}
-		if require.NoError(t, s.commitBatch(batch, pebble.Sync)); record.Commit == 3 {
+		if require.NoError(t, s.CommitBatch(batch, pebble.Sync)); record.Commit == 3 {
 			break
 		}
 		require.NoError(t, s.compactAll(t.Context()))
 	}
 	table := s.files.ListLiveTables(s.database)[0]
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 	require.NoError(t, s.disk.Remove(table+pebblefs.ParityExtension))
 	require.NoError(t, host.SyncDirectory(s.disk, s.getDatabasePath()))
 	require.NoError(t, machine.FlipBit(table, 18_000))
@@ -198,8 +198,8 @@ func TestSalvageDescribesAReplicaWhoseOutdatedKeysAreDamaged(t *testing.T) {
 	require.NotNil(t, s.database)
 	replicas, err := readQuarantinedReplicas(s.database)
 	require.NoError(t, err)
-	require.Equal(t, map[GroupID]*quarantinedReplica{
-		1: {Directory: "quarantine-1", Record: record, Applied: record.Truncated, Last: logPosition{Term: 1, Index: 3}},
+	require.Equal(t, map[GroupID]*QuarantinedReplica{
+		1: {Directory: "quarantine-1", Record: record, Applied: record.Truncated, Last: Position{Term: 1, Index: 3}},
 	}, replicas)
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 }

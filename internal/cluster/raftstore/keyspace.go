@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"bytes"
@@ -20,9 +20,10 @@ type Reader struct {
 	// source is nil in an empty Reader.
 	source pebble.Reader
 	prefix []byte
-	// rowFiles and recoverRow are set in the readers of a state machine. recoverRow handles an unreadable attached row.
-	rowFiles   *rowFiles
-	recoverRow func(ctx context.Context, key, location []byte, cause error) ([]byte, error)
+	// RowFiles, generation and recoverRow are set in the readers of a state machine.
+	rowFiles   *RowFiles
+	generation uint32
+	recoverRow RowRecovery
 	// hasMissingRow is set once VisitAttachedRows has not found a key or a value.
 	hasMissingRow bool
 	// gate, unless nil, makes scans and writes background work.
@@ -31,12 +32,18 @@ type Reader struct {
 	ctx context.Context
 }
 
+// NewReader returns the view of the keys with prefix in source. gate may be nil.
+func NewReader(source pebble.Reader, prefix []byte, gate *priority.Gate) *Reader {
+	return &Reader{source: source, prefix: prefix, gate: gate}
+}
+
 // SetContext makes the methods that read many keys fail once ctx has ended.
 func (r *Reader) SetContext(ctx context.Context) { r.ctx = ctx }
 
 // beginStep precedes each seek or step of an iterator.
 func (r *Reader) beginStep() error {
-	if r.gate.YieldToRequests(); r.ctx == nil {
+	r.gate.YieldToRequests()
+	if r.ctx == nil {
 		return nil
 	}
 	return r.ctx.Err()
@@ -241,10 +248,16 @@ type Batch struct {
 	deletedRowsEnd []byte
 	// discardedPrefixes holds the arguments of DiscardAttachedRows.
 	discardedPrefixes [][]byte
-	// unsyncedFiles and hasNewRowFile are the work of syncRowFiles.
-	unsyncedFiles []*rowFiles
+	// unsyncedFiles and hasNewRowFile are the work of SyncRowFiles.
+	unsyncedFiles []*RowFiles
 	hasNewRowFile bool
 }
+
+// NewBatch returns a batch of whole keys.
+func NewBatch(writes *pebble.Batch) *Batch { return &Batch{writes: writes} }
+
+// GetError returns the first write error.
+func (b *Batch) GetError() error { return b.err }
 
 func (b *Batch) recordError(err error) { b.err = cmp.Or(b.err, err) }
 
@@ -282,7 +295,8 @@ func (b *Batch) DeleteEach(lower, upper []byte) {
 
 // DeleteRange removes the keys in [lower, upper). A nil upper is unbounded.
 func (b *Batch) DeleteRange(lower, upper []byte) {
-	if lower, upper = b.getBounds(lower, upper); bytes.Compare(lower, upper) < 0 {
+	lower, upper = b.getBounds(lower, upper)
+	if bytes.Compare(lower, upper) < 0 {
 		b.recordError(b.writes.DeleteRange(lower, upper, nil))
 		b.hasRangeDeletion = true
 	}

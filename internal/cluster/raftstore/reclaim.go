@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ const (
 )
 
 // detectRowDeletion reports, once for each decrease, whether the row files have shrunk enough for a compaction.
-func (s *store) detectRowDeletion() bool {
+func (s *Store) detectRowDeletion() bool {
 	size := s.rowFileBytes.Load()
 	peak := max(size, s.peakRowFileBytes.Load())
 	isDue := peak-size >= max(minRowDeletion, s.storedBytes.Load()/rowDeletionDivisor)
@@ -38,29 +38,29 @@ func (s *store) detectRowDeletion() bool {
 	return isDue
 }
 
-// reclaimSpace compacts the store after a large deletion, or any deletion while it is full, until the service stops.
+// ReclaimSpace compacts the store after a large deletion, or any deletion while it is full, until ctx ends.
 // Pebble compacts in proportion to the writes, and a full or idle store has almost none.
-func (s *Service) reclaimSpace() {
+func (s *Store) ReclaimSpace(ctx context.Context) {
 	compactedCount := int64(-1)
-	for notify.Wait(s.lifetime, s.store.space.updated) == nil {
-		startTime, deletionCount := time.Now(), s.store.rangeDeletionCount.Load()
-		if !s.store.isOpen() || s.store.getFailure() != nil {
+	for notify.Wait(ctx, s.compactionDue) == nil {
+		startTime, deletionCount := time.Now(), s.rangeDeletionCount.Load()
+		if !s.IsOpen() || s.GetFailure() != nil {
 			continue
 		}
 		if deletionCount != compactedCount {
-			if err := s.store.compactAll(s.lifetime); err == nil {
+			if err := s.compactAll(ctx); err == nil {
 				compactedCount = deletionCount
-			} else if s.lifetime.Err() == nil {
-				s.config.Logger.Warn("cannot compact the full Raft store", "error", err)
+			} else if ctx.Err() == nil {
+				s.logger.Warn("cannot compact the full Raft store", "error", err)
 			}
 		}
-		s.store.measureUsage()
-		_ = host.Sleep(s.lifetime, max(compactionPauseFactor*time.Since(startTime), minCompactionPause))
+		s.measureUsage()
+		_ = host.Sleep(ctx, max(compactionPauseFactor*time.Since(startTime), minCompactionPause))
 	}
 }
 
 // compactAll rewrites the tables, but not the blob files.
-func (s *store) compactAll(ctx context.Context) (err error) {
+func (s *Store) compactAll(ctx context.Context) (err error) {
 	defer s.recoverWriteFailure(&err)
 	levels, err := s.database.SSTables()
 	if err != nil {
@@ -96,9 +96,9 @@ func (p compactionPacer) Create(name string, category vfs.DiskWriteCategory) (vf
 }
 
 // handleBackgroundError fails the store, unless a flush or a compaction lacked space. Pebble repeats those.
-func (s *store) handleBackgroundError(err error) {
+func (s *Store) handleBackgroundError(err error) {
 	if !host.IsDiskFull(err) {
-		_ = s.recordFailure(err)
+		_ = s.RecordFailure(err)
 		return
 	}
 	s.compactionResumeTime.Store(new(time.Now().Add(fullDiskPause)))

@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"fmt"
@@ -19,12 +19,12 @@ import (
 	"flowdedup/internal/testkit/simhost"
 )
 
-func (s *store) replaceDisk(disk vfs.FS) { s.disk, s.files.FS = disk, disk }
+func (s *Store) replaceDisk(disk vfs.FS) { s.disk, s.files.FS = disk, disk }
 
 // After any bit flip the store is either quarantined or holds a prefix of its batches.
 func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 	machine := simhost.NewWorld(1).GetMachine("node")
-	startStore := func() *store {
+	startStore := func() *Store {
 		machine.Crash()
 		return newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	}
@@ -39,9 +39,9 @@ func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 		}
 		batch := &Batch{writes: original.database.NewBatch()}
 		batch.Set(fmt.Append(nil, "x", index), nil)
-		require.NoError(t, original.commitBatch(batch, pebble.Sync))
+		require.NoError(t, original.CommitBatch(batch, pebble.Sync))
 	}
-	require.NoError(t, original.close())
+	require.NoError(t, original.Close())
 	require.NoError(t, pebblefs.SyncAndClose(original.disk.OpenDir("/raft/pebble/wal"))) // Makes that deletion durable.
 	snapshot, files := machine.TakeSnapshot(), machine.ListFiles()
 	for _, file := range files {
@@ -62,7 +62,7 @@ func TestDamagedStoreNeverOpensWithMissingBatches(t *testing.T) {
 				}))
 			}
 			require.Contains(t, []string{"", "x0", "x0x1", "x0x1x2"}, keys, "%s at offset %d", file.Path, offset)
-			require.NoError(t, damaged.close())
+			require.NoError(t, damaged.Close())
 		}
 	}
 }
@@ -88,7 +88,7 @@ func TestStoreWithDamagedManifestNeverHidesItsTables(t *testing.T) {
 	_, err := s.openExisting()
 	require.NoError(t, err)
 	require.True(t, s.hasQuarantine)
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 }
 
 func TestPowerLossWhileOpeningKeepsTheStore(t *testing.T) {
@@ -107,14 +107,14 @@ func TestPowerLossWhileOpeningKeepsTheStore(t *testing.T) {
 	})))
 	_, err := s.openExisting()
 	require.NoError(t, err)
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 	require.NotEmpty(t, crashedDisks)
 	for _, disk := range crashedDisks {
 		restarted := newStore(disk, s.directory, databaseName, s.logger)
 		_, err := restarted.openExisting()
 		require.NoError(t, err)
 		require.False(t, restarted.hasQuarantine)
-		require.NoError(t, restarted.close())
+		require.NoError(t, restarted.Close())
 	}
 }
 
@@ -130,9 +130,9 @@ func TestUsageIncludesBlobFilesAfterRestart(t *testing.T) {
 		_, err := s.openExisting()
 		require.NoError(t, err)
 	}
-	s.refreshUsage()
+	s.RefreshUsage()
 	require.InEpsilon(t, valueSize, s.storedBytes.Load(), 0.1)
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 }
 
 // lockObserver calls onLock whenever Pebble opens a database.
@@ -151,8 +151,8 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	s := newStore(machine.Start().Disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	require.NoError(t, s.openDatabase())
 	batch := &Batch{writes: s.database.NewBatch()}
-	batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{FormatVersion: formatVersion, ID: 1}))
-	require.NoError(t, s.commitBatch(batch, pebble.Sync))
+	batch.Set(MakeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(Record{FormatVersion: formatVersion, ID: 1}))
+	require.NoError(t, s.CommitBatch(batch, pebble.Sync))
 	snapshot := machine.TakeSnapshot()
 	require.NoError(t, s.database.Close())
 	machine.Crash()
@@ -167,7 +167,7 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, records)
 	require.Zero(t, s.batchCount)
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 }
 
 func TestMissingBlobFileIsCorruption(t *testing.T) {
@@ -184,6 +184,41 @@ func TestMissingBlobFileIsCorruption(t *testing.T) {
 	}
 	_, err = (&Reader{source: s.database}).Get([]byte("x"))
 	require.Error(t, err)
-	require.ErrorIs(t, s.getFailure(), pebble.ErrCorruption)
-	require.NoError(t, s.close())
+	require.ErrorIs(t, s.GetFailure(), pebble.ErrCorruption)
+	require.NoError(t, s.Close())
+}
+
+func TestNewerFormatVersionIsRefused(t *testing.T) {
+	s := newStore(vfs.NewMem(), "/raft", databaseName, slog.New(slog.DiscardHandler))
+	require.NoError(t, s.openDatabase())
+	record := codec.Encode(Record{FormatVersion: formatVersion + 1})
+	require.NoError(t, s.database.Set(MakeGroupKey(recordKeyTag, MetadataGroup), record, pebble.Sync))
+	require.NoError(t, s.database.Close())
+	_, err := s.openExisting()
+	require.ErrorContains(t, err, "unsupported format version 3")
+	require.False(t, s.hasQuarantine)
+}
+
+func TestBatchStaysWithinItsGroup(t *testing.T) {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	writes := database.NewIndexedBatch()
+	var batches []*Batch
+	for group := range GroupID(2) {
+		batch := &Batch{Reader: Reader{source: writes, prefix: makeMachinePrefix(group, 0)}, writes: writes}
+		for _, key := range []string{"a", "b", "\xff"} {
+			batch.Set([]byte(key), nil)
+		}
+		batches = append(batches, batch)
+	}
+	batches[0].DeleteRange([]byte("b"), nil)
+	for group, expected := range [][]string{{"a"}, {"\xff", "b", "a"}} {
+		var keys []string
+		require.NoError(t, batches[group].ScanReverse(nil, nil, func(key, _ []byte) (bool, error) {
+			keys = append(keys, string(key))
+			return true, nil
+		}))
+		require.Equal(t, expected, keys)
+	}
 }

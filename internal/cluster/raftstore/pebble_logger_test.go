@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"io/fs"
@@ -10,11 +10,11 @@ import (
 
 func TestFatalErrorWrapsOnlyDiskErrors(t *testing.T) {
 	reportFatalError := func(cause error) error {
-		logger := pebbleLogger{store: &store{directory: "/raft"}}
+		logger := pebbleLogger{store: &Store{directory: "/raft"}}
 		logger.Fatalf("MANIFEST sync failed: %v", &fs.PathError{Op: "sync", Path: "MANIFEST", Err: cause})
-		require.EqualError(t, logger.store.getFailure(),
+		require.EqualError(t, logger.store.GetFailure(),
 			"raft store in /raft: MANIFEST sync failed: sync MANIFEST: "+cause.Error())
-		return logger.store.getFailure()
+		return logger.store.GetFailure()
 	}
 	require.ErrorIs(t, reportFatalError(syscall.EIO), syscall.EIO)
 	require.ErrorIs(t, reportFatalError(syscall.ENOSPC), syscall.ENOSPC)

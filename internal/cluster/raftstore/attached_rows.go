@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"cmp"
@@ -28,16 +28,19 @@ func (r *AttachedRows) AddRow(key, value []byte) {
 	r.data = protowire.AppendBytes(protowire.AppendBytes(r.data, key), value)
 }
 
+// GetBytes returns the memory of r.
+func (r *AttachedRows) GetBytes() []byte { return r.data }
+
 // GetSize returns the encoded size of the rows.
 func (r *AttachedRows) GetSize() int { return len(r.data) }
 
-// encodeEntry returns an attachedEntry in the pooled memory of r, which must not be used afterwards.
-func (r *AttachedRows) encodeEntry(command []byte) *raftpb.Entry {
-	return newEntry(attachedEntry, bufferpool.Append(bufferpool.Append(r.data, []byte{0}), command))
+// EncodeEntry returns an AttachedEntry in the pooled memory of r, which must not be used afterwards.
+func (r *AttachedRows) EncodeEntry(command []byte) *raftpb.Entry {
+	return NewEntry(AttachedEntry, bufferpool.Append(bufferpool.Append(r.data, []byte{0}), command))
 }
 
-// visitRows decodes rows up to an empty key or the end of data, and returns their size. endOffset follows value.
-func visitRows(data []byte, visit func(key, value []byte, endOffset int)) (size int, err error) {
+// VisitRows decodes rows up to an empty key or the end of data, and returns their size. endOffset follows value.
+func VisitRows(data []byte, visit func(key, value []byte, endOffset int)) (size int, err error) {
 	for size < len(data) && data[size] != 0 {
 		key, keySize := protowire.ConsumeBytes(data[size:])
 		value, valueSize := protowire.ConsumeBytes(data[size+max(keySize, 0):])
@@ -50,35 +53,42 @@ func visitRows(data []byte, visit func(key, value []byte, endOffset int)) (size 
 	return size, nil
 }
 
-// splitEntry decodes the payload of an attachedEntry.
-func splitEntry(data []byte, visit func(key, value []byte)) (rows, command []byte, err error) {
-	size, err := visitRows(data, func(key, value []byte, _ int) { visit(key, value) })
+// SplitEntry decodes the payload of an AttachedEntry.
+func SplitEntry(data []byte, visit func(key, value []byte)) (rows, command []byte, err error) {
+	size, err := VisitRows(data, func(key, value []byte, _ int) { visit(key, value) })
 	return data[:size], data[min(size+1, len(data)):], err
 }
 
-func (b *Batch) setRows(prefix, rows []byte) {
-	_, err := visitRows(rows, func(key, value []byte, _ int) { b.Set(append(prefix, key...), value) })
+// WriteAttachedRows stores encoded rows. Only the log writer calls it.
+func (f *RowFiles) WriteAttachedRows(batch *Batch, rows []byte) {
+	batch.recordError(f.appendRows(batch, rows))
+}
+
+// SetRows stores each of rows, which are in the format of AttachedRows, under prefix and its key.
+func (b *Batch) SetRows(prefix, rows []byte) {
+	_, err := VisitRows(rows, func(key, value []byte, _ int) { b.Set(append(prefix, key...), value) })
 	b.recordError(err)
 }
 
-// getRowLocations returns the view of r that has the rowLocation of each attached row.
+// getRowLocations returns the view of r that has the RowLocation of each attached row.
 func (r *Reader) getRowLocations() *Reader {
-	return &Reader{source: r.source, prefix: makeGroupKey(rowKeyTag, r.rowFiles.group), gate: r.gate, ctx: r.ctx}
+	return &Reader{source: r.source, prefix: MakeGroupKey(RowKeyTag, r.rowFiles.group), gate: r.gate, ctx: r.ctx}
 }
 
 // VisitAttachedRows is VisitValues for attached rows, in any order.
 func (r *Reader) VisitAttachedRows(keys [][]byte, visit func(index int, value []byte)) error {
-	values, missing, foundCount := rowReader{files: r.rowFiles}, slices.Clone(keys), 0
+	values, missing, foundCount := RowReader{files: r.rowFiles}, slices.Clone(keys), 0
 	visitFound := func(index int, value []byte) {
 		foundCount++
 		visit(index, value)
 	}
-	defer values.close()
+	defer values.Close()
 	var readError error
 	err := r.getRowLocations().VisitValues(keys, func(index int, location []byte) {
-		if missing[index] = nil; readError == nil {
+		missing[index] = nil
+		if readError == nil {
 			var value []byte
-			if value, readError = values.readValue(location); errors.Is(readError, errRowUnreadable) {
+			if value, readError = values.ReadValue(location); errors.Is(readError, ErrRowUnreadable) {
 				value, readError = r.recoverRow(r.ctx, keys[index], location, readError)
 			}
 			if readError == nil {
@@ -87,7 +97,7 @@ func (r *Reader) VisitAttachedRows(keys [][]byte, visit func(index int, value []
 		}
 	})
 	if err = cmp.Or(readError, err, r.VisitValues(missing, visitFound)); foundCount < len(keys) {
-		r.hasMissingRow = r.hasMissingRow || err == nil || errors.Is(err, errRowLost)
+		r.hasMissingRow = r.hasMissingRow || err == nil || errors.Is(err, ErrRowLost)
 	}
 	return err
 }
@@ -99,46 +109,37 @@ func (b *Batch) DeleteAttachedRows(lower, upper []byte) {
 	b.deletedRowsEnd = slices.Clone(upper)
 }
 
-// queueRowDeletion deletes the attached rows in files that are below upper, which is unbounded if nil.
-func (g *Group) queueRowDeletion(upper []byte) {
-	var obsolete []rowFile
-	g.service.writes.pushItems(logWrite{
-		write:     func(batch *Batch) { obsolete = g.rowFiles.deleteRows(batch, upper) },
-		onDurable: func() { g.fileRemovals.pushItems(obsolete...) },
-	})
-}
-
 // detachValues stores the attached rows of an entry's payload, and returns them with sizes in place of values.
-func (g *Group) detachValues(batch *Batch, data []byte) (keys AttachedRows, command []byte) {
-	rows, command, err := splitEntry(data, func(key, value []byte) {
+func (f *RowFiles) detachValues(batch *Batch, data []byte) (keys AttachedRows, command []byte) {
+	rows, command, err := SplitEntry(data, func(key, value []byte) {
 		keys.AddRow(key, binary.AppendUvarint(nil, uint64(len(value))))
 	})
 	batch.recordError(err)
-	batch.recordError(g.rowFiles.appendRows(batch, rows))
+	f.WriteAttachedRows(batch, rows)
 	return keys, command
 }
 
-// attachValues is the inverse of detachValues. It omits the rows that have been deleted.
-func attachValues(state *Reader, entry *raftpb.Entry) (isWhole bool, err error) {
-	if getKind(entry) != attachedEntry {
+// AttachValues is the inverse of detachValues. It omits the rows that have been deleted.
+func AttachValues(state *Reader, entry *raftpb.Entry) (isWhole bool, err error) {
+	if GetKind(entry) != AttachedEntry {
 		return true, nil
 	}
 	var keys [][]byte
-	_, command, err := splitEntry(getPayload(entry), func(key, _ []byte) { keys = append(keys, key) })
+	_, command, err := SplitEntry(GetPayload(entry), func(key, _ []byte) { keys = append(keys, key) })
 	rows, foundCount := AttachedRows{}, 0
 	err = errors.Join(err, state.VisitAttachedRows(keys, func(index int, value []byte) {
 		rows.AddRow(keys[index], value)
 		foundCount++
 	}))
-	entry.Data = rows.encodeEntry(command).Data
+	entry.Data = rows.EncodeEntry(command).Data
 	return foundCount == len(keys), err
 }
 
-// getDetachedSize returns the size of the values that detachValues has removed from entry.
-func getDetachedSize(entry *raftpb.Entry) (size int64) {
-	if getKind(entry) == attachedEntry {
+// GetDetachedSize returns the size of the values that detachValues has removed from entry.
+func GetDetachedSize(entry *raftpb.Entry) (size int64) {
+	if GetKind(entry) == AttachedEntry {
 		// Reading or applying the entry reports the error.
-		_, _, _ = splitEntry(getPayload(entry), func(_, value []byte) {
+		_, _, _ = SplitEntry(GetPayload(entry), func(_, value []byte) {
 			valueSize, _ := binary.Uvarint(value)
 			size += int64(valueSize)
 		})

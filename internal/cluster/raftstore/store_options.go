@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"errors"
@@ -28,14 +28,14 @@ const (
 	backgroundRetryDelay = 20 * time.Millisecond
 )
 
-func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
+func (s *Store) buildOptions(fatal notify.Signal) *pebble.Options {
 	memTableSize := min(max(s.memoryBudget/memTablesPerCache, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		DisableConsistencyCheck:     s.isSalvageSource,
 		DisableTableStats:           s.isSalvageSource,
 		WALDir:                      s.files.GetWALDirectory(),
 		FS:                          s.files,
-		Logger:                      pebbleLogger{raftLogger{s.logger}, s, fatal},
+		Logger:                      pebbleLogger{s, fatal},
 		Merger:                      &pebble.Merger{Name: "flowdedup.counter", Merge: newCounterMerger},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   memTablesPerCache * memTableSize,
@@ -45,7 +45,7 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = s.recordFailure(errors.Join(pebble.ErrCorruption, info.Details))
+				_ = s.RecordFailure(errors.Join(pebble.ErrCorruption, info.Details))
 			},
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.logger.Warn("Raft store delays writes until a flush or compaction ends", "reason", info.Reason)
@@ -73,7 +73,7 @@ func (s *store) buildOptions(fatal notify.Signal) *pebble.Options {
 }
 
 // limitMemTableSize reduces size to what the disk budget allows.
-func (s *store) limitMemTableSize(size int64) int64 {
+func (s *Store) limitMemTableSize(size int64) int64 {
 	const lowestLimit = 256 << 10
 	if s.diskBudget == 0 {
 		return size

@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"encoding/binary"
@@ -40,7 +40,7 @@ func (m *counterMerger) Finish(bool) ([]byte, io.Closer, error) {
 }
 
 // addSequenceNumber makes writes the next batch. The caller holds commitMutex until it is committed.
-func (s *store) addSequenceNumber(writes *pebble.Batch) error {
+func (s *Store) addSequenceNumber(writes *pebble.Batch) error {
 	if writes.Empty() {
 		return nil
 	}
@@ -52,7 +52,7 @@ func (s *store) addSequenceNumber(writes *pebble.Batch) error {
 }
 
 // checkContinuity sets batchCount, and returns a corruption error if a batch before the last is missing.
-func (s *store) checkContinuity() error {
+func (s *Store) checkContinuity() error {
 	var values [2]uint64
 	for index, key := range []string{batchCountKey, lastBatchKey} {
 		value, err := (&Reader{source: s.database}).Get([]byte(key))
@@ -70,7 +70,7 @@ func (s *store) checkContinuity() error {
 
 // checkVisibility returns a corruption error if a table is newer than Pebble's sequence number, which a damaged
 // MANIFEST record can reset. The store would seem empty, and the table's keys would later replace newer writes.
-func (s *store) checkVisibility() error {
+func (s *Store) checkVisibility() error {
 	snapshot := s.database.NewSnapshot()
 	firstInvisible := s.database.Metrics().Snapshots.EarliestSeqNum
 	levels, err := s.database.SSTables()

@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"errors"
@@ -19,19 +19,19 @@ import (
 // returns the store's failure, and requires that a later start finds value.
 func openWithDiskError(t *testing.T, value []byte, inject errorfs.InjectorFunc) error {
 	files := vfs.NewCrashableMem()
-	newStore := func(disk vfs.FS) *store {
+	newStore := func(disk vfs.FS) *Store {
 		return newStore(disk, "/raft", databaseName, slog.New(slog.DiscardHandler))
 	}
 	original := newStore(files)
 	require.NoError(t, original.openDatabase())
 	batch := &Batch{writes: original.database.NewBatch()}
 	batch.Set([]byte("x"), value)
-	require.NoError(t, original.commitBatch(batch, pebble.Sync))
-	require.NoError(t, original.close())
+	require.NoError(t, original.CommitBatch(batch, pebble.Sync))
+	require.NoError(t, original.Close())
 
 	failing := newStore(errorfs.Wrap(files, inject))
 	if _, err := failing.openExisting(); err == nil {
-		_ = failing.close()
+		_ = failing.Close()
 	}
 
 	// The copy has no lock.
@@ -42,8 +42,8 @@ func openWithDiskError(t *testing.T, value []byte, inject errorfs.InjectorFunc) 
 	stored, closer, err := restarted.database.Get([]byte("x"))
 	require.NoError(t, err)
 	require.Equal(t, value, stored)
-	require.NoError(t, errors.Join(closer.Close(), restarted.close()))
-	return failing.getFailure()
+	require.NoError(t, errors.Join(closer.Close(), restarted.Close()))
+	return failing.GetFailure()
 }
 
 func TestWriteErrorCausesNoPanicAndNoLoss(t *testing.T) {

@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ import (
 	"flowdedup/internal/platform/codec"
 )
 
-func newDiskStore(directory string) *store {
+func newDiskStore(directory string) *Store {
 	return newStore(vfs.Default, directory, databaseName, slog.New(slog.DiscardHandler))
 }
 
@@ -31,15 +31,15 @@ func writeStore(t *testing.T, recordVersion int) string {
 	for index := range 3 {
 		require.NoError(t, s.database.Flush())
 		batch := &Batch{writes: s.database.NewBatch()}
-		batch.Set(makeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(replicaRecord{FormatVersion: recordVersion}))
+		batch.Set(MakeGroupKey(recordKeyTag, MetadataGroup), codec.Encode(Record{FormatVersion: recordVersion}))
 		batch.Set(fmt.Append(nil, "x", index), bytes.Repeat([]byte{1}, 4096))
 		var rows AttachedRows
 		rows.AddRow(fmt.Append(nil, "x", index), bytes.Repeat([]byte{1}, minRowFileSize/2))
-		require.NoError(t, s.getRowFiles(MetadataGroup).appendRows(batch, rows.data))
-		require.NoError(t, s.syncRowFiles(batch))
-		require.NoError(t, s.commitBatch(batch, pebble.Sync))
+		require.NoError(t, s.GetRowFiles(MetadataGroup).appendRows(batch, rows.data))
+		s.SyncRowFiles(batch)
+		require.NoError(t, s.CommitBatch(batch, pebble.Sync))
 	}
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 	return s.directory
 }
 
@@ -71,7 +71,7 @@ func TestStoreWithMissingOrResizedFileIsQuarantinedOrReadable(t *testing.T) {
 				require.NoError(t, damageFile(s.getPath(file)))
 				_, err := s.openExisting()
 				require.NoError(t, err)
-				defer func() { require.NoError(t, s.close()) }()
+				defer func() { require.NoError(t, s.Close()) }()
 				if s.hasQuarantine {
 					require.DirExists(t, s.getPath(quarantinePrefix+"1"))
 					return
@@ -79,7 +79,7 @@ func TestStoreWithMissingOrResizedFileIsQuarantinedOrReadable(t *testing.T) {
 				require.NotNil(t, s.database, "a new database would replace the remaining files")
 				require.NoError(t, s.loadRowFiles())
 				require.Equal(t, filepath.Ext(file) == rowFileExtension && name != "extended",
-					s.getRowFiles(MetadataGroup).hasShortFile, "missing rows are known at the start")
+					s.GetRowFiles(MetadataGroup).hasShortFile, "missing rows are known at the start")
 				// A shortened log or MANIFEST looks like an older disk, which validation repairs.
 				keys := ""
 				require.NoError(t, (&Reader{source: s.database}).Scan([]byte("x"), nil, func(key, _ []byte) (bool, error) {
@@ -123,7 +123,7 @@ func TestFailedSystemCallDoesNotQuarantineStore(t *testing.T) {
 		require.False(t, s.hasQuarantine, "read operation %d", failingIndex)
 		require.NoFileExists(t, s.getMarkerPath())
 		if hasFailed = isInjected.Load(); err == nil {
-			_ = s.close()
+			_ = s.Close()
 		}
 	}
 }
@@ -153,7 +153,7 @@ func TestInterruptedRepairDoesNotQuarantineStore(t *testing.T) {
 	s = newDiskStore(s.directory)
 	records, err := s.openExisting()
 	require.NoError(t, err)
-	require.NoError(t, s.close())
+	require.NoError(t, s.Close())
 	require.False(t, s.hasQuarantine)
 	require.Contains(t, records, MetadataGroup)
 }

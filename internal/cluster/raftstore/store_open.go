@@ -1,11 +1,13 @@
-package consensus
+package raftstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path"
 	"slices"
 	"strconv"
@@ -26,9 +28,42 @@ var (
 	errStillOpen          = errors.New("the database has failed while opening")
 )
 
+// Config configures a store.
+type Config struct {
+	Disk vfs.FS
+	// Directory belongs to the store alone.
+	Directory string
+	// MemoryBudget sizes the memtables and the block cache. DiskBudget is the whole node's, or 0 for no limit.
+	MemoryBudget, DiskBudget int64
+	Logger                   *slog.Logger
+}
+
+// Replicas holds what a store had at its start.
+type Replicas struct {
+	Records     map[GroupID]Record
+	Quarantined map[GroupID]*QuarantinedReplica
+}
+
+// Open opens the store in config.Directory if one exists, after a repair or a quarantine if it is damaged.
+// Otherwise the first write creates it. The end of ctx ends the pauses of its compactions.
+func Open(ctx context.Context, config Config) (s *Store, replicas Replicas, err error) {
+	pacer := &compactionPacer{FS: config.Disk, ctx: ctx}
+	s = newStore(pacer, config.Directory, databaseName, config.Logger)
+	s.memoryBudget, s.diskBudget, pacer.resumeTime = config.MemoryBudget, config.DiskBudget, &s.compactionResumeTime
+	if replicas.Records, err = s.openExisting(); err != nil || s.database == nil {
+		return s, replicas, err
+	}
+	s.measureUsage()
+	replicas.Quarantined, err = readQuarantinedReplicas(s.database)
+	if err = errors.Join(err, s.loadRowFiles()); err != nil {
+		err = errors.Join(err, s.Close())
+	}
+	return s, replicas, err
+}
+
 // openExisting returns the records of the database, if one exists. A corrupt database is renamed and never deleted,
 // and the node continues with what salvageGroups has copied from it, or as with an empty disk.
-func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
+func (s *Store) openExisting() (map[GroupID]Record, error) {
 	names, err := s.disk.List(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -49,7 +84,7 @@ func (s *store) openExisting() (map[GroupID]replicaRecord, error) {
 	if err := s.files.RepairLogs(); err != nil {
 		return nil, err
 	}
-	var records map[GroupID]replicaRecord
+	var records map[GroupID]Record
 	if _, err = s.disk.Stat(s.getMarkerPath()); err == nil {
 		err = fmt.Errorf("the previous run detected corruption: %w", pebble.ErrCorruption)
 	} else {
@@ -70,13 +105,13 @@ func impliesDamage(openError error) bool {
 }
 
 // resetFailure prepares the store for another attempt to open its database.
-func (s *store) resetFailure() {
+func (s *Store) resetFailure() {
 	s.database, s.hasPanicked = nil, false
 	s.failure.Store(nil)
 }
 
 // openRepaired opens a database that has failed with cause. It returns cause if it can repair no file.
-func (s *store) openRepaired(cause error) (map[GroupID]replicaRecord, error) {
+func (s *Store) openRepaired(cause error) (map[GroupID]Record, error) {
 	if isRepaired, err := s.files.RepairTables(s.removeCorruptionMarker); err != nil || !isRepaired {
 		return nil, cmp.Or(err, cause)
 	}
@@ -84,7 +119,7 @@ func (s *store) openRepaired(cause error) (map[GroupID]replicaRecord, error) {
 	return s.openVerified()
 }
 
-func (s *store) openSalvage(quarantine string) (map[GroupID]replicaRecord, error) {
+func (s *Store) openSalvage(quarantine string) (map[GroupID]Record, error) {
 	if err := s.installSalvage(quarantine); err != nil {
 		return nil, err
 	}
@@ -93,7 +128,7 @@ func (s *store) openSalvage(quarantine string) (map[GroupID]replicaRecord, error
 
 // openVerified checks the database in read-only mode first, because opening it for writing deletes the
 // tables that a damaged MANIFEST omits.
-func (s *store) openVerified() (map[GroupID]replicaRecord, error) {
+func (s *Store) openVerified() (map[GroupID]Record, error) {
 	description, err := pebble.Peek(s.getPath(databaseName), s.disk)
 	if err != nil {
 		return nil, err // Peek reads only file names, which include Pebble's format version.
@@ -123,7 +158,7 @@ func classifyOpenError(err error) error {
 
 // checkUnused returns a corruption error if a database without a MANIFEST marker has data. Without any, its creation
 // was interrupted.
-func (s *store) checkUnused() error {
+func (s *Store) checkUnused() error {
 	for _, directory := range []string{s.getPath(databaseName), s.files.GetWALDirectory()} {
 		names, err := s.disk.List(directory)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -139,7 +174,7 @@ func (s *store) checkUnused() error {
 }
 
 // checkBlobFiles returns an error if a blob file is missing or has the wrong size. Pebble checks only its tables.
-func (s *store) checkBlobFiles() error {
+func (s *Store) checkBlobFiles() error {
 	for file := range s.database.DebugCurrentVersion().BlobFiles.All() {
 		info, err := s.disk.Stat(s.disk.PathJoin(s.directory, databaseName, file.Physical.FileNum.String()+".blob"))
 		if err != nil {
@@ -154,7 +189,7 @@ func (s *store) checkBlobFiles() error {
 }
 
 // loadRecords opens the database, checks it and returns its records. After an error the database is closed.
-func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) {
+func (s *Store) loadRecords(isReadOnly bool) (map[GroupID]Record, error) {
 	if err := s.openInMode(isReadOnly); err != nil {
 		return nil, err
 	}
@@ -170,7 +205,7 @@ func (s *store) loadRecords(isReadOnly bool) (map[GroupID]replicaRecord, error) 
 
 // removeOptionsFiles deletes Pebble's copies of its options. They have no checksum, and a damaged one
 // would prevent every start.
-func (s *store) removeOptionsFiles() error {
+func (s *Store) removeOptionsFiles() error {
 	names, err := s.disk.List(s.getPath(databaseName))
 	for _, name := range names {
 		if isOptionsFile(name) {
@@ -190,7 +225,7 @@ func (f optionsFilter) List(directory string) ([]string, error) {
 	return slices.DeleteFunc(names, isOptionsFile), err
 }
 
-func (s *store) quarantineDatabase(name string, cause error) (map[GroupID]replicaRecord, error) {
+func (s *Store) quarantineDatabase(name string, cause error) (map[GroupID]Record, error) {
 	s.hasQuarantine = true
 	s.resetFailure()
 	if err := s.disk.RemoveAll(s.getPath(salvageName)); err != nil {
@@ -216,10 +251,10 @@ func (s *store) quarantineDatabase(name string, cause error) (map[GroupID]replic
 	return s.openSalvage(name)
 }
 
-func (s *store) openDatabase() error { return s.openInMode(false) }
+func (s *Store) openDatabase() error { return s.openInMode(false) }
 
 // openInMode also returns if Pebble reports a fatal error, after which pebble.Open may block for ever.
-func (s *store) openInMode(isReadOnly bool) error {
+func (s *Store) openInMode(isReadOnly bool) error {
 	fatal, opened := notify.NewSignal(), make(chan struct{})
 	var database *pebble.DB
 	var cache *pebble.Cache
@@ -242,7 +277,7 @@ func (s *store) openInMode(isReadOnly bool) error {
 		return err
 	case <-fatal:
 		// The cause is not wrapped, because a database that may still be open must not be quarantined.
-		failure := fatalError{s.getFailure().Error(), s.getFailure()}
+		failure := fatalError{s.GetFailure().Error(), s.GetFailure()}
 		return errors.Join(fmt.Errorf("%w: %w", errStillOpen, failure), s.files.GetWithheldError())
 	}
 }

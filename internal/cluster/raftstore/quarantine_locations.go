@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"bufio"
@@ -22,11 +22,11 @@ const (
 	maxRowKeySize = 64 << 10
 )
 
-// lookUpRowLocations returns the readable locations of keys, in the format of AttachedRows. The location of a row that
+// LookUpRowLocations returns the readable locations of keys, in the format of AttachedRows. The location of a row that
 // does not exist is empty.
-func lookUpRowLocations(source pebble.Reader, group GroupID, keys [][]byte) []byte {
+func LookUpRowLocations(source pebble.Reader, group GroupID, keys [][]byte) []byte {
 	var locations AttachedRows
-	reader := Reader{source: source, prefix: makeGroupKey(rowKeyTag, group)}
+	reader := Reader{source: source, prefix: MakeGroupKey(RowKeyTag, group)}
 	for index, failureCount := 0, 0; index < len(keys); index++ {
 		if location, err := lookUpKey(&reader, keys[index]); err == nil {
 			locations.AddRow(keys[index], location)
@@ -37,9 +37,9 @@ func lookUpRowLocations(source pebble.Reader, group GroupID, keys [][]byte) []by
 	return locations.data
 }
 
-// digestQuarantinedRows is lookUpRowLocations without the database. It computes each size and checksum from the
+// DigestQuarantinedRows is LookUpRowLocations without the database. It computes each size and checksum from the
 // quarantined files, which can be damaged too. It returns what it has found when ctx ends.
-func (s *store) digestQuarantinedRows(ctx context.Context, group GroupID, keys [][]byte) ([]byte, error) {
+func (s *Store) DigestQuarantinedRows(ctx context.Context, group GroupID, keys [][]byte) ([]byte, error) {
 	paths, err := s.listQuarantinedRowFiles(group)
 	firstKeys, isMissing := map[string][]byte{}, map[string]bool{}
 	for _, path := range paths {
@@ -55,11 +55,11 @@ func (s *store) digestQuarantinedRows(ctx context.Context, group GroupID, keys [
 		if len(isMissing) == 0 || ctx.Err() != nil {
 			break
 		}
-		s.visitRowDigests(path, func(row rowDigest) {
+		s.visitRowDigests(path, func(row RowDigest) {
 			// A row of size 0 is a placeholder.
 			if isMissing[string(row.Key)] && row.Size > 0 {
 				delete(isMissing, string(row.Key))
-				location := rowLocation{size: row.Size, checksum: row.Checksum}
+				location := RowLocation{Size: row.Size, checksum: row.Checksum}
 				locations.AddRow(row.Key, location.encode())
 			}
 		})
@@ -68,7 +68,7 @@ func (s *store) digestQuarantinedRows(ctx context.Context, group GroupID, keys [
 }
 
 // visitRowDigests calls visit for each row of the file at path that precedes the first read error.
-func (s *store) visitRowDigests(path string, visit func(rowDigest)) {
+func (s *Store) visitRowDigests(path string, visit func(RowDigest)) {
 	file, err := s.disk.Open(path)
 	if err != nil {
 		return
@@ -93,6 +93,6 @@ func (s *store) visitRowDigests(path string, visit func(rowDigest)) {
 		if err != nil || uint64(size) != valueSize {
 			return
 		}
-		visit(rowDigest{Key: key, Size: int(size), Checksum: hasher.Sum64()})
+		visit(RowDigest{Key: key, Size: int(size), Checksum: hasher.Sum64()})
 	}
 }

@@ -1,4 +1,4 @@
-package consensus
+package raftstore
 
 import (
 	"cmp"
@@ -30,14 +30,14 @@ const (
 
 // salvageGroups copies what is intact to salvageName, with an empty file in place of each file of attached rows. It
 // returns the groups whose logs and states it has dropped. quarantine is the corrupt database's next name.
-func (s *store) salvageGroups(quarantine string) (dropped []GroupID, err error) {
+func (s *Store) salvageGroups(quarantine string) (dropped []GroupID, err error) {
 	source, target := s.newSibling(databaseName), s.newSibling(salvageName)
 	source.isSalvageSource = true
 	defer source.recoverWriteFailure(&err)
 	if err := source.openInMode(true); err != nil {
 		return nil, err
 	}
-	defer func() { _ = source.close() }() // It is read-only.
+	defer func() { _ = source.Close() }() // It is read-only.
 	records, err := salvageRecords(source.database)
 	if err = cmp.Or(err, source.checkVisibility(), source.checkContinuity(), source.checkSalvageSpace()); err != nil {
 		return nil, err
@@ -45,24 +45,24 @@ func (s *store) salvageGroups(quarantine string) (dropped []GroupID, err error) 
 	if err := target.openDatabase(); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, target.close()) }()
+	defer func() { err = errors.Join(err, target.Close()) }()
 	quarantined, _ := readQuarantinedReplicas(source.database) // An unreadable one takes no part in a merge.
 	for _, group := range slices.Sorted(maps.Keys(records)) {
 		record := records[group]
 		recordValue := codec.Encode(record)
-		hasRows := target.copyGroupKeys(source, group, rowFileKeyTag, rowKeyTag) || group == MetadataGroup
-		if !hasRows || !source.hasWholeLog(group, record) || !target.copyGroupKeys(source, group, logKeyTag, stateKeyTag) {
-			if replica := describeReplica(source.database, group, record, quarantine); replica != nil {
+		hasRows := target.copyGroupKeys(source, group, rowFileKeyTag, RowKeyTag) || group == MetadataGroup
+		if !hasRows || !source.hasWholeLog(group, record) || !target.copyGroupKeys(source, group, LogKeyTag, StateKeyTag) {
+			if replica := DescribeReplica(source.database, group, record, quarantine); replica != nil {
 				quarantined[group] = replica
 			}
-			if dropped, recordValue = append(dropped, group), codec.Encode(record.getEmptySuccessor()); !hasRows ||
+			if dropped, recordValue = append(dropped, group), codec.Encode(record.GetEmptySuccessor()); !hasRows ||
 				group == MetadataGroup {
 				continue
 			}
 		}
 		batch := &Batch{writes: target.database.NewBatch()}
-		batch.Set(makeGroupKey(recordKeyTag, group), recordValue)
-		if err := target.commitBatch(batch, pebble.Sync); err != nil {
+		batch.Set(MakeGroupKey(recordKeyTag, group), recordValue)
+		if err := target.CommitBatch(batch, pebble.Sync); err != nil {
 			return nil, err
 		}
 	}
@@ -71,20 +71,20 @@ func (s *store) salvageGroups(quarantine string) (dropped []GroupID, err error) 
 		name := s.disk.PathJoin(s.directory, salvageName, file.getName())
 		err = errors.Join(err, pebblefs.SyncAndClose(s.disk.Create(name, vfs.WriteCategoryUnspecified)))
 	}
-	return dropped, errors.Join(err, target.writeQuarantinedReplicas(quarantined), target.getFailure(),
+	return dropped, errors.Join(err, target.writeQuarantinedReplicas(quarantined), target.GetFailure(),
 		target.database.Flush(), host.SyncDirectory(s.disk, s.getPath(salvageName)), host.SyncDirectory(s.disk, s.directory))
 }
 
 // salvageRecords returns the readable records, and fails if there are none. A scan needs a block of every table, but a
 // lookup only of the newest that has the key.
-func salvageRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
+func salvageRecords(source pebble.Reader) (map[GroupID]Record, error) {
 	records, err := readRecords(source)
 	if err == nil || errors.Is(err, errUnsupportedVersion) {
 		return records, err
 	}
 	const maxFailureCount = 64 // A failed lookup can take a tenth of a second.
 	for group, failureCount := MetadataGroup, 0; group <= math.MaxUint16 && failureCount < maxFailureCount; group++ {
-		if value, readError := (&Reader{source: source}).Get(makeGroupKey(recordKeyTag, group)); readError != nil {
+		if value, readError := (&Reader{source: source}).Get(MakeGroupKey(recordKeyTag, group)); readError != nil {
 			failureCount++
 		} else if value != nil {
 			if records[group], err = decodeRecord(value); err != nil {
@@ -96,14 +96,14 @@ func salvageRecords(source pebble.Reader) (map[GroupID]replicaRecord, error) {
 }
 
 // newSibling returns a closed store for the database in the subdirectory name.
-func (s *store) newSibling(name string) *store {
+func (s *Store) newSibling(name string) *Store {
 	sibling := newStore(s.disk, s.directory, name, s.logger)
 	sibling.memoryBudget, sibling.diskBudget = s.memoryBudget, s.diskBudget
 	return sibling
 }
 
 // checkSalvageSpace fails unless a copy fits, with its compactions. Writes to a full disk would wait for ever.
-func (s *store) checkSalvageSpace() error {
+func (s *Store) checkSalvageSpace() error {
 	s.measureUsage()
 	usage, err := s.disk.GetDiskUsage(s.directory)
 	if neededBytes := uint64(2 * s.storedBytes.Load()); err == nil && usage.AvailBytes < neededBytes {
@@ -112,10 +112,10 @@ func (s *store) checkSalvageSpace() error {
 	return nil
 }
 
-func (s *store) hasWholeLog(group GroupID, record replicaRecord) bool {
+func (s *Store) hasWholeLog(group GroupID, record Record) bool {
 	lastIndex := record.Truncated.Index
-	err := scanEntries(s.database, group, lastIndex+1, func(entry *raftpb.Entry) bool {
-		_, err := getCommand(entry)
+	err := ScanEntries(s.database, group, lastIndex+1, func(entry *raftpb.Entry) bool {
+		_, err := GetCommand(entry)
 		lastIndex++
 		return err == nil
 	})
@@ -123,28 +123,28 @@ func (s *store) hasWholeLog(group GroupID, record replicaRecord) bool {
 }
 
 // copyGroupKeys copies either all or none of the keys of group with tags, and reports which. A failed write fails s.
-func (s *store) copyGroupKeys(source *store, group GroupID, tags ...byte) (isCopied bool) {
+func (s *Store) copyGroupKeys(source *Store, group GroupID, tags ...byte) (isCopied bool) {
 	batch := &Batch{writes: s.database.NewBatch()}
 	var err error
 	for _, tag := range tags {
-		prefix := makeGroupKey(tag, group)
+		prefix := MakeGroupKey(tag, group)
 		reader := Reader{source: source.database, prefix: prefix}
 		err = cmp.Or(err, reader.Scan(nil, nil, func(key, value []byte) (shouldContinue bool, err error) {
 			if batch.Set(append(prefix, key...), value); batch.writes.Len() >= salvageBatchSize {
-				err, batch = s.commitBatch(batch, pebble.NoSync), &Batch{writes: s.database.NewBatch()}
+				err, batch = s.CommitBatch(batch, pebble.NoSync), &Batch{writes: s.database.NewBatch()}
 			}
 			return true, err
 		}))
 	}
 	for index := 0; index < len(tags) && err != nil; index++ {
-		batch.DeleteRange(makeGroupKey(tags[index], group), makeGroupKey(tags[index], group+1))
+		batch.DeleteRange(MakeGroupKey(tags[index], group), MakeGroupKey(tags[index], group+1))
 	}
-	return s.commitBatch(batch, pebble.NoSync) == nil && err == nil
+	return s.CommitBatch(batch, pebble.NoSync) == nil && err == nil
 }
 
 // installSalvage moves the files of attached rows from the directory quarantine to the salvaged database, and makes
 // that the store's. A start repeats it after a crash.
-func (s *store) installSalvage(quarantine string) error {
+func (s *Store) installSalvage(quarantine string) error {
 	names, err := s.disk.List(s.getPath(salvageName))
 	if err != nil {
 		return err
