@@ -105,7 +105,7 @@ func listPlantedBugs() []plantedBug {
 		{
 			name: "a snapshot without the files of traces",
 			change: replaceText("internal/cluster/consensus/snapshot.go",
-				"o.offerAttachedRows(ctx, g.newLocationReader(source))", "error(nil)"),
+				"o.offerAttachedRows(ctx, g.rows.NewLocationReader(source))", "error(nil)"),
 			expectedFailure: "malformed",
 		},
 		{

@@ -22,7 +22,7 @@ func listSmallLimits() []substitution {
 		setConstant("cluster/consensus/log.go", "appliedCacheSize", 1000),
 		setConstant("cluster/consensus/replica.go", "maxLogSize", 40_000),
 		setConstant("cluster/raftstore/row_files.go", "minRowFileSize", 5000),
-		setConstant("cluster/consensus/scrub.go", "firstScrubDelay", 5e9),
+		setConstant("cluster/raftstore/rows/scrub.go", "firstScrubDelay", 5e9),
 		setConstant("cluster/raftstore/verify.go", "scrubSliceSize", 5000),
 		setConstant("cluster/consensus/snapshot.go", "maxOfferedKeys", 50),
 		setConstant("cluster/consensus/snapshot.go", "snapshotChunkSize", 20_000),

@@ -45,7 +45,7 @@ func (g *Group) loadState(record raftstore.Record) (appliedIndex uint64, err err
 	g.deletedRowsEnd.Store(nil)
 	g.appliedIndex.Store(appliedIndex)
 	if record.IsRemoved && deletions.End == nil {
-		g.queueRowDeletion(nil)
+		g.rows.QueueRowDeletion(nil)
 	}
 	g.deleteRows(deletions)
 	return appliedIndex, g.service.store.DeleteOlderStates(g.id, record.Generation)
@@ -55,10 +55,10 @@ func (g *Group) loadState(record raftstore.Record) (appliedIndex uint64, err err
 func (g *Group) deleteRows(deletions raftstore.RowDeletions) {
 	if deletions.End != nil {
 		g.deletedRowsEnd.Store(&deletions.End)
-		g.queueRowDeletion(deletions.End)
+		g.rows.QueueRowDeletion(deletions.End)
 	}
 	if len(deletions.Prefixes) > 0 {
-		g.rowDiscards.pushItems(deletions.Prefixes...)
+		g.rows.QueueRowDiscards(deletions.Prefixes)
 	}
 }
 
@@ -79,7 +79,7 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 		size += len(command)
 	}
 	writes := g.service.store.NewApplyBatch(size)
-	batch := raftstore.NewStateBatch(writes, g.rowFiles, generation, g.getGate(), g.waitForRow)
+	batch := raftstore.NewStateBatch(writes, g.rowFiles, generation, g.getGate(), g.rows.WaitForRow)
 	defer g.rowFiles.PinFiles()()
 	if results, err = executeEntries(g.machine, batch, entries); err != nil {
 		// Only a snapshot can replace an entry that needs a row which was deleted early or is lost.
@@ -139,7 +139,7 @@ func (r *replica) queueApply(message *raftpb.Message) {
 			r.applyMembership(decodeMembershipEntry(entry))
 		}
 	}
-	r.group.machineTasks.pushItems(func() error {
+	r.group.machineTasks.PushItems(func() error {
 		results, err := r.applyOrDiscard(generation, entries)
 		if errors.Is(err, errReplicaDiscarded) {
 			for _, reply := range replies {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/workqueue"
 )
 
 const (
@@ -93,7 +95,7 @@ type peerState struct {
 type outbox struct {
 	// staged collects the messages of one iteration of the event loop.
 	staged      []outgoingMessage
-	queue       *workQueue[outgoingMessage]
+	queue       *workqueue.Queue[outgoingMessage]
 	queuedBytes atomic.Int64
 	// stagedCount counts all messages, and finishedCount those that have been delivered or dropped.
 	stagedCount, finishedCount atomic.Int64
@@ -112,10 +114,10 @@ func (s *Service) getPeer(node model.NodeID) *peerState {
 	peer := s.peers[node]
 	if peer == nil {
 		peer = &peerState{node: node}
-		peer.control.queue = newWorkQueue(&s.workers, func(messages []outgoingMessage) {
+		peer.control.queue = workqueue.New(&s.workers, func(messages []outgoingMessage) {
 			s.sendMessages(peer, &peer.control, controlMethod, messages)
 		})
-		peer.bulk.queue = newWorkQueue(&s.workers, func(messages []outgoingMessage) {
+		peer.bulk.queue = workqueue.New(&s.workers, func(messages []outgoingMessage) {
 			s.sendMessages(peer, &peer.bulk, bulkMethod, messages)
 		})
 		s.peers[node] = peer
@@ -150,7 +152,7 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 
 func (s *Service) flushMessages() {
 	for _, box := range s.stagedOutboxes {
-		box.queue.pushItems(box.staged...)
+		box.queue.PushItems(box.staged...)
 		clear(box.staged)
 		box.staged = box.staged[:0]
 	}
@@ -294,7 +296,7 @@ func (s *Service) receiveTransfer(request *delivery, message *raftpb.Message, re
 	}
 	r.receiveMessage(message)
 	r.processReady()
-	s.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }})
+	s.writes.PushItems(logWrite{onDurable: func() { reply(nil, nil) }})
 }
 
 func (d *delivery) isTransfer() bool { return d.Chunk != nil || d.SourceLast != nil }
@@ -345,4 +347,19 @@ func (s *Service) resolveRecipient(id GroupID, request *delivery, message *raftp
 		return nil
 	}
 	return r
+}
+
+// isWithheld reports whether message has an entry that lacks a row. Raft repeats it later.
+func (r *replica) isWithheld(message *raftpb.Message) bool {
+	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool {
+		return raftstore.GetKind(e) == raftstore.WithheldEntry
+	})
+	if index < 0 {
+		return false
+	}
+	if r.group.rows.GetDamage().LostCount > 0 && message.Entries[index].GetIndex() > r.group.record.Commit {
+		// No other member has the entry, so they can continue only without this log.
+		r.postEvent(func() { r.group.discardReplica(raftstore.ErrRowLost) })
+	}
+	return true
 }

@@ -67,7 +67,7 @@ func (s *Service) handleDeleteRows(ctx context.Context, request *deleteRowsReque
 			reply(nil, fmt.Errorf("replica %d follows no leader in term %d", request.RecipientID, request.Term))
 			return
 		}
-		g.queueRowDeletion(request.End)
-		s.writes.pushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
+		g.rows.QueueRowDeletion(request.End)
+		s.writes.PushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
 	})
 }

@@ -130,7 +130,7 @@ func (s *Service) handleForce(ctx context.Context, request *forceRequest) (*tran
 			return
 		}
 		group.forceSingleVoter(request.Version)
-		s.writes.pushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
+		s.writes.PushItems(logWrite{onDurable: func() { reply(&transport.Empty{}, nil) }})
 	})
 }
 

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 
 	"flowdedup/internal/cluster/raftstore"
+	"flowdedup/internal/cluster/raftstore/rows"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/workqueue"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,14 +26,10 @@ type Group struct {
 	id      GroupID
 	machine StateMachine
 	// machineTasks serializes the calls of machine.
-	machineTasks   *workQueue[func() error]
+	machineTasks   *workqueue.Queue[func() error]
 	proposalBudget *semaphore.Weighted
 	rowFiles       *raftstore.RowFiles
-	fileRemovals   *workQueue[raftstore.RowFile]
-	rowDiscards    *workQueue[[]byte]
-	damage         damageSet
-	writtenRepairs *workQueue[rowRepair]
-	repairBackoff  repairBackoff
+	rows           *rows.Group
 
 	status       atomic.Pointer[GroupStatus]
 	appliedIndex atomic.Uint64
@@ -66,12 +64,11 @@ func newGroup(service *Service, id GroupID, machine StateMachine) *Group {
 		service: service, id: id, machine: machine,
 		proposalBudget: semaphore.NewWeighted(maxProposedBytes), rowFiles: service.store.GetRowFiles(id),
 	}
-	g.machineTasks = newWorkQueue(&service.workers, g.runMachineTasks)
-	g.fileRemovals = newWorkQueue(&service.workers, g.rowFiles.RemoveFiles)
-	g.rowDiscards = newWorkQueue(&service.workers, g.discardRows)
-	g.writtenRepairs = newWorkQueue(&service.workers, g.verifyRepairs)
+	g.machineTasks = workqueue.New(&service.workers, g.runMachineTasks)
 	g.status.Store(&GroupStatus{Group: id})
-	g.damage.needsVerification = g.rowFiles.WasTruncated()
+	g.rows = service.rows.AddGroup(rows.GroupConfig{
+		ID: id, ListPeers: g.listPeers, ReadState: g.ReadLocal, Gate: g.getGate(),
+	})
 	return g
 }
 
@@ -177,7 +174,7 @@ func (g *Group) readUnpinned(generation *uint32, read func(*Reader) error) error
 
 // NewReader returns the state machine's view of generation in source.
 func (g *Group) newReader(source pebble.Reader, generation uint32) *Reader {
-	return raftstore.NewStateReader(source, g.rowFiles, generation, g.getGate(), g.recoverRow)
+	return raftstore.NewStateReader(source, g.rowFiles, generation, g.getGate(), g.rows.RecoverRow)
 }
 
 // RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier

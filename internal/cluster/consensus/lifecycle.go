@@ -65,7 +65,7 @@ func (g *Group) restartReplica(record raftstore.Record, write func(*Batch)) {
 		r.publishStatus()
 	}
 	g.writeRecord(write, func() {
-		g.machineTasks.pushItems(func() error {
+		g.machineTasks.PushItems(func() error {
 			appliedIndex, err := g.loadState(record)
 			if err != nil {
 				return err

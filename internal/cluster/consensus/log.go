@@ -207,7 +207,7 @@ func (l *raftLog) restoreRows(entries []*raftpb.Entry) bool {
 	defer g.rowFiles.PinFiles()()
 	// The event loop never yields, and never waits for another node.
 	recordDamage := func(_ context.Context, key, _ []byte, cause error) ([]byte, error) {
-		g.recordDamagedRow(key, cause)
+		g.rows.RecordDamagedRow(key, cause)
 		return nil, cause
 	}
 	state := raftstore.NewStateReader(g.service.store.GetDatabase(), g.rowFiles, g.record.Generation, nil, recordDamage)

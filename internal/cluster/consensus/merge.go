@@ -68,8 +68,7 @@ func (m *replicaMerge) rebuildReplica(ctx context.Context) error {
 		g.mayHaveHistory = true
 		prefix := raftstore.MakeGroupKey(raftstore.LogKeyTag, g.id)
 		g.restartReplica(m.record, func(batch *Batch) { batch.SetRows(prefix, tail) })
-		g.damage.requestVerification()
-		g.service.damageFound.NotifyOne()
+		g.rows.RequestVerification()
 	})
 }
 
@@ -100,13 +99,13 @@ func (m *replicaMerge) runStep(ctx context.Context, step func()) error {
 			return
 		}
 		step()
-		s.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }})
+		s.writes.PushItems(logWrite{onDurable: func() { reply(nil, nil) }})
 	})
 	return err
 }
 
 func (m *replicaMerge) writeBatch(ctx context.Context, write func(*Batch)) error {
-	return m.runStep(ctx, func() { m.group.service.writes.pushItems(logWrite{write: write}) })
+	return m.runStep(ctx, func() { m.group.service.writes.PushItems(logWrite{write: write}) })
 }
 
 func (m *replicaMerge) scanSource(
@@ -159,9 +158,9 @@ func (m *replicaMerge) readEntries(ctx context.Context, first, last uint64) (row
 
 // selectStateSources returns the sources whose states can be advanced to record.Truncated, and sets replays.
 func (m *replicaMerge) selectStateSources(ctx context.Context) (selected probeResults, err error) {
-	var rowSources []ReplicaStatus
+	var rowSources []Peer
 	for _, source := range m.sources {
-		rowSources = append(rowSources, ReplicaStatus{Peer: Peer{Node: source.Node, Address: source.Address}})
+		rowSources = append(rowSources, Peer{Node: source.Node, Address: source.Address})
 	}
 	m.replays = map[model.NodeID]*stateReplay{}
 	for _, source := range m.sources {

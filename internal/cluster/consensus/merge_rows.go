@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/raftstore"
+	"flowdedup/internal/cluster/raftstore/rows"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -136,8 +137,8 @@ func (m *replicaMerge) addPlaceholders(ctx context.Context, locations []byte) er
 	var missing []raftstore.RowDigest
 	var failure error
 	_, err := raftstore.VisitRows(locations, func(key, location []byte, _ int) {
-		_, err := m.group.getRowLocation(key)
-		if errors.Is(err, errRowDeleted) {
+		_, err := m.group.rows.GetRowLocation(key)
+		if errors.Is(err, rows.ErrRowDeleted) {
 			var digest raftstore.RowDigest
 			digest, err = raftstore.NewRowDigest(key, location)
 			missing = append(missing, digest)
@@ -172,7 +173,7 @@ func (m *replicaMerge) visitEntryRows(entries []byte, visit func(key, location [
 		entry, err := raftstore.DecodeEntry(key, value)
 		if err == nil && raftstore.GetKind(entry) == raftstore.AttachedEntry {
 			_, _, err = raftstore.SplitEntry(raftstore.GetPayload(entry), func(key, _ []byte) {
-				if location, err := m.group.getRowLocation(key); err == nil || errors.Is(err, errRowDeleted) {
+				if location, err := m.group.rows.GetRowLocation(key); err == nil || errors.Is(err, rows.ErrRowDeleted) {
 					visit(key, location, entry.GetIndex())
 				} else if failure == nil {
 					failure = fmt.Errorf("locate row %x: %w", key, err)

@@ -12,8 +12,6 @@ type metrics struct {
 	electionsWon       prometheus.Counter
 	proposedBytes      prometheus.Counter
 	snapshotsInstalled prometheus.Counter
-	repairedRows       prometheus.Counter
-	scrubPasses        prometheus.Counter
 	syncSeconds        prometheus.Histogram
 }
 
@@ -26,17 +24,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		proposedBytes: factory.NewCounter("proposed_bytes_total",
 			"Bytes of commands that this node appended as leader."),
 		snapshotsInstalled: factory.NewCounter("snapshots_installed_total", "Raft snapshots that this node has installed."),
-		repairedRows:       factory.NewCounter("repaired_blocks_total", "Damaged blocks of stored traces restored."),
-		scrubPasses:        factory.NewCounter("scrub_passes_total", "Completed verifications of this node's Raft store."),
 		syncSeconds: factory.NewHistogram("sync_seconds", "Duration of one synchronous write of the Raft logs.",
 			prometheus.ExponentialBuckets(0.001, 4, 8)),
 	}
-}
-
-func (s *Service) registerDamageMetrics() {
-	factory := metric.NewFactory(s.config.Metrics, "flowdedup_raft_")
-	factory.AddGauge("damaged_blocks", "Unreadable blocks of stored traces that are being restored.",
-		func() float64 { return float64(s.GetDamage().PendingCount) })
-	factory.AddGauge("lost_blocks", "Unreadable blocks of stored traces of which no replica has an intact copy.",
-		func() float64 { return float64(s.GetDamage().LostCount) })
 }

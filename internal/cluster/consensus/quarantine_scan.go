@@ -44,7 +44,7 @@ type stateReplay struct {
 	// size and the checksum apply to the receiver. Both are in the format of AttachedRows.
 	Entries, RowLocations []byte
 	// RowSources are the nodes to ask for an attached row.
-	RowSources []ReplicaStatus
+	RowSources []Peer
 }
 
 type scanResponse struct {
@@ -152,7 +152,7 @@ func (g *Group) replayEntries(
 		if err != nil {
 			return nil, err
 		}
-		return g.fetchRow(ctx, digest, replay.RowSources)
+		return g.rows.FetchRow(ctx, digest, replay.RowSources)
 	}
 	machine := factory.NewMachine()
 	batch := raftstore.NewStateBatch(overlay, g.rowFiles, replica.Record.Generation, g.getGate(), fetchRow)

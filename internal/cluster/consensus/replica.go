@@ -109,7 +109,7 @@ func (r *replica) getPeer(id uint64) *peerState {
 }
 
 func (r *replica) handleTick() {
-	r.isStalled = r.service.writes.isStalled(writeStallTimeout) || r.group.machineTasks.isStalled(applyStallTimeout)
+	r.isStalled = r.service.writes.IsStalled(writeStallTimeout) || r.group.machineTasks.IsStalled(applyStallTimeout)
 	if r.node != nil {
 		if r.leadership != nil {
 			r.leadership.reconcilePlacement()
@@ -246,7 +246,7 @@ func (r *replica) routeAfterWrites(messages []*raftpb.Message) {
 	if r.pendingWriteCount == 0 {
 		r.routeMessages(messages)
 	} else if len(messages) > 0 {
-		r.service.writes.pushItems(logWrite{onDurable: r.trackWrite(func() { r.routeMessages(messages) })})
+		r.service.writes.PushItems(logWrite{onDurable: r.trackWrite(func() { r.routeMessages(messages) })})
 	}
 }
 
@@ -297,7 +297,7 @@ func (r *replica) queueAppend(message *raftpb.Message) {
 		raftstore.DeleteEntries(batch, r.group.id, lastIndex+1, replacedIndex)
 	}, r.trackWrite(func() {
 		if hasSnapshot {
-			r.group.machineTasks.pushItems(loadSnapshot)
+			r.group.machineTasks.PushItems(loadSnapshot)
 		}
 		if len(entries) > 0 {
 			r.log.markDurable(entries[len(entries)-1])

@@ -15,11 +15,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/raftstore"
+	"flowdedup/internal/cluster/raftstore/rows"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/workqueue"
 )
 
 const (
@@ -55,15 +57,13 @@ type Service struct {
 	config  Config
 	metrics metrics
 	store   *raftstore.Store
+	rows    *rows.Service
 	space   *spaceTracker
-	writes  *workQueue[logWrite]
+	writes  *workqueue.Queue[logWrite]
 	// queuedCommandBytes is the approximate size of the commands in writes.
 	queuedCommandBytes atomic.Int64
-	// queuedRepairBytes is that of the recovered rows. damageFound signals a change of a Group.damage.
-	queuedRepairBytes atomic.Int64
-	damageFound       notify.Signal
-	hasFormatVersion6 atomic.Bool
-	events            chan func()
+	hasFormatVersion6  atomic.Bool
+	events             chan func()
 	// fencingEpoch counts the calls of discardReplica.
 	fencingEpoch atomic.Uint64
 	// groupsChanged signals a call of OpenGroup or SetPlacement.
@@ -100,7 +100,6 @@ func New(config Config) (*Service, error) {
 		metrics:        newMetrics(config.Metrics),
 		events:         make(chan func(), eventQueueSize),
 		groupsChanged:  notify.NewSignal(),
-		damageFound:    notify.NewSignal(),
 		snapshotSlots:  make(chan struct{}, maxConcurrentSnapshots),
 		quarantineLock: semaphore.NewWeighted(1),
 		placements:     map[GroupID]Placement{},
@@ -108,7 +107,7 @@ func New(config Config) (*Service, error) {
 		peers:          map[model.NodeID]*peerState{},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.writes = newWorkQueue(&s.workers, s.commitWrites)
+	s.writes = workqueue.New(&s.workers, s.commitWrites)
 	var err error
 	s.store, s.stored, err = raftstore.Open(s.lifetime, raftstore.Config{
 		Disk: config.Gate.WrapPebbleDisk(config.Host.Disk), Directory: config.Directory, Logger: config.Logger,
@@ -118,23 +117,24 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("open Raft store in %s: %w", config.Directory, err)
 	}
 	s.space = &spaceTracker{store: s.store, reports: map[model.NodeID]spaceReport{}}
+	s.rows = rows.New(s.lifetime, rows.Config{
+		Store: s.store, QueueWrite: s.queueWrite, Workers: &s.workers, Node: config.Process.Node,
+		Transport: config.Transport, Gate: config.Gate, Logger: config.Logger, Metrics: config.Metrics,
+	})
 	controlMethod.Handle(config.Transport, s.handleDelivery)
 	bulkMethod.Handle(config.Transport, s.handleDelivery)
 	probeMethod.Handle(config.Transport, s.handleProbe)
 	copyMethod.Handle(config.Transport, s.handleCopy)
 	forceMethod.Handle(config.Transport, s.handleForce)
-	readRowMethod.Handle(config.Transport, s.handleReadRow)
 	deleteRowsMethod.Handle(config.Transport, s.handleDeleteRows)
 	scanMethod.Handle(config.Transport, s.handleScan)
-	s.registerDamageMetrics()
 	return s, nil
 }
 
 // Run drives the replicas until ctx ends, which returns nil, or until the disk fails.
 func (s *Service) Run(ctx context.Context) error {
 	s.workers.Go(func() { s.store.ReclaimSpace(s.lifetime) })
-	s.workers.Go(s.repairRows)
-	s.workers.Go(s.scrubStore)
+	s.rows.Start()
 	s.workers.Go(func() { s.store.SyncMirrors(s.lifetime) })
 	s.runEventLoop(ctx)
 	for _, group := range s.listGroups() {
@@ -170,9 +170,6 @@ func (s *Service) OpenGroup(id GroupID, machine StateMachine) *Group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.groups = append(s.groups, group)
-	if group.rowFiles.WasTruncated() {
-		s.damageFound.NotifyOne()
-	}
 	s.groupsChanged.NotifyOne()
 	return group
 }
@@ -217,7 +214,7 @@ func (s *Service) runEventLoop(ctx context.Context) {
 			s.refreshGroups()
 		case <-timer.C:
 			isTickScheduled = false
-			s.space.writeDelay.Store(int64(s.writes.getDelay()))
+			s.space.writeDelay.Store(int64(s.writes.GetDelay()))
 			s.visitReplicas((*replica).handleTick)
 		case event := <-s.events:
 			event()

@@ -147,7 +147,7 @@ func (o *outgoingTransfer) streamSnapshot(ctx context.Context) error {
 			Data:     codec.Encode(current),
 			Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term, ConfState: current.GetConfState()},
 		}
-		if err := o.offerAttachedRows(ctx, g.newLocationReader(source)); err != nil {
+		if err := o.offerAttachedRows(ctx, g.rows.NewLocationReader(source)); err != nil {
 			return err
 		}
 		return o.sendKeys(ctx, raftstore.NewReader(source, raftstore.MakeStatePrefix(g.id, *generation), g.getGate()))
@@ -200,14 +200,14 @@ func (o *outgoingTransfer) sendMissingRows(ctx context.Context, keys, locations 
 	return err
 }
 
-// recoverRow is Group.recoverRow, but fails if the row has been deleted. The next transfer then has a newer state, and
-// omits the rows of this one.
+// recoverRow is rows.Group.RecoverRow, but fails if the row has been deleted. The next transfer then has a newer
+// state, and omits the rows of this one.
 func (o *outgoingTransfer) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
 	// The row may have moved to another file.
-	if value, err := o.group.readLocalRow(key); !errors.Is(err, raftstore.ErrRowUnreadable) {
+	if value, err := o.group.rows.ReadLocalRow(key); !errors.Is(err, raftstore.ErrRowUnreadable) {
 		return value, err
 	}
-	return o.group.recoverRow(ctx, key, location, cause)
+	return o.group.rows.RecoverRow(ctx, key, location, cause)
 }
 
 // sendDamagedRow lets the transfer continue without a row, so that the receiver gets a copy of all others.

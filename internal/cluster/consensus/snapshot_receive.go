@@ -40,7 +40,7 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 		return
 	}
 	generation := record.Generation + 1
-	r.service.writes.pushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
+	r.service.writes.PushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
 		if chunk.HasAttachedRows {
 			r.group.rowFiles.WriteAttachedRows(batch, chunk.rows)
 		} else {
@@ -56,7 +56,7 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 }
 
 func (r *replica) receiveDamagedRows(rows []raftstore.RowDigest, reply transferReply) {
-	r.service.writes.pushItems(logWrite{
+	r.service.writes.PushItems(logWrite{
 		write: func(batch *Batch) {
 			for _, row := range rows {
 				r.group.rowFiles.AppendPlaceholder(batch, row)
@@ -64,7 +64,7 @@ func (r *replica) receiveDamagedRows(rows []raftstore.RowDigest, reply transferR
 		},
 		onDurable: func() {
 			for _, row := range rows {
-				r.group.recordDamagedRow(row.Key, raftstore.ErrRowUnreadable)
+				r.group.rows.RecordDamagedRow(row.Key, raftstore.ErrRowUnreadable)
 			}
 			reply(slices.Repeat([]bool{true}, len(rows)), nil)
 		},
@@ -76,21 +76,21 @@ func (r *replica) answerOffer(chunk *snapshotChunk, reply transferReply) {
 	s := r.service
 	// A replica without a state may have the rows of its predecessor, and needs the space of those that have expired.
 	if chunk.Sequence == 0 && r.log.getLastPosition().Index == 0 {
-		r.group.queueRowDeletion(chunk.OfferedKeys[0])
+		r.group.rows.QueueRowDeletion(chunk.OfferedKeys[0])
 	}
 	findMissingRows := func() {
 		isMissing := slices.Repeat([]bool{true}, len(chunk.OfferedKeys))
 		values := r.group.rowFiles.NewRowReader()
 		defer values.Close()
 		reply(isMissing, s.store.ReadSnapshot(func(source pebble.Reader) error {
-			return r.group.newLocationReader(source).VisitValues(chunk.OfferedKeys,
+			return r.group.rows.NewLocationReader(source).VisitValues(chunk.OfferedKeys,
 				func(index int, location []byte) {
 					_, err := values.ReadValue(location)
 					isMissing[index] = err != nil
 				})
 		}))
 	}
-	s.writes.pushItems(logWrite{onDurable: func() { s.workers.Go(findMissingRows) }})
+	s.writes.PushItems(logWrite{onDurable: func() { s.workers.Go(findMissingRows) }})
 }
 
 func (r *replica) tickIncomingSnapshot() {
@@ -109,7 +109,7 @@ func (r *replica) discardIncomingSnapshot() {
 func (g *Group) clearNextGeneration() {
 	g.isMerging = false
 	prefix := raftstore.MakeStatePrefix(g.id, g.record.Generation+1)
-	g.service.writes.pushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
+	g.service.writes.PushItems(logWrite{write: func(batch *Batch) { batch.DeleteRange(prefix, GetPrefixEnd(prefix)) }})
 }
 
 // installSnapshot makes the received generation current in the record. It returns the state machine

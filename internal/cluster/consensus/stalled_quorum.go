@@ -10,7 +10,7 @@ func (r *replica) isUsableWhileStalled(request *delivery, message *raftpb.Messag
 	isHeartbeat := message.GetType() == raftpb.MsgHeartbeatResp ||
 		message.GetType() == raftpb.MsgHeartbeat && request.ReadsWriteDelay
 	return isHeartbeat && message.GetTerm() == r.node.BasicStatus().GetTerm() &&
-		r.service.writes.isStalled(writeStallTimeout)
+		r.service.writes.IsStalled(writeStallTimeout)
 }
 
 // isPeerStalled reports whether the replica id has reported that its writes are stalled.

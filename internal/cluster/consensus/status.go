@@ -82,3 +82,17 @@ func (l *leadership) describeWait() string {
 	}
 	return ""
 }
+
+// HasQuarantine reports whether the directory held a corrupt store at the start.
+func (s *Service) HasQuarantine() bool { return s.store.HasQuarantine() }
+
+// GetDamage does not wait for the disk.
+func (s *Service) GetDamage() Damage { return s.rows.GetDamage() }
+
+// listPeers returns the members that the replica knows.
+func (g *Group) listPeers() (peers []Peer) {
+	for _, replica := range g.GetStatus().Replicas {
+		peers = append(peers, replica.Peer)
+	}
+	return peers
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"flowdedup/internal/cluster/raftstore"
+	"flowdedup/internal/cluster/raftstore/rows"
 	"flowdedup/internal/platform/model"
 )
 
@@ -29,6 +30,8 @@ type (
 	Batch = raftstore.Batch
 	// AttachedRows are immutable values that accompany a proposal.
 	AttachedRows = raftstore.AttachedRows
+	// Damage counts the attached rows that are known to be unreadable.
+	Damage = rows.Damage
 	// DiskSpace describes a node's disk.
 	DiskSpace = raftstore.DiskSpace
 )

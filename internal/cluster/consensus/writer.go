@@ -15,6 +15,10 @@ type logWrite struct {
 	onDurable func()
 }
 
+func (s *Service) queueWrite(write func(*Batch), onDurable func()) {
+	s.writes.PushItems(logWrite{write: write, onDurable: onDurable})
+}
+
 // commitWrites commits the writes of all groups as one batch, with at most one fsync after those of the row files.
 func (s *Service) commitWrites(writes []logWrite) {
 	if s.lifetime.Err() != nil || s.store.GetFailure() != nil {
@@ -35,7 +39,7 @@ func (s *Service) commitWrites(writes []logWrite) {
 	}
 	start := time.Now()
 	s.store.SyncRowFiles(batch)
-	s.writes.recordProgress()
+	s.writes.RecordProgress()
 	if s.store.CommitBatch(batch, options) != nil {
 		return
 	}
@@ -59,7 +63,7 @@ func (g *Group) writeRecord(write func(*Batch), onDurable func()) {
 	if endsQuarantine {
 		g.quarantined = nil
 	}
-	g.service.writes.pushItems(logWrite{onDurable: onDurable, write: func(batch *Batch) {
+	g.service.writes.PushItems(logWrite{onDurable: onDurable, write: func(batch *Batch) {
 		if write != nil {
 			write(batch)
 		}

@@ -1,4 +1,4 @@
-package consensus
+package rows
 
 import (
 	"context"
@@ -22,39 +22,41 @@ const (
 // scrubStore verifies the whole store repeatedly, until the service stops.
 func (s *Service) scrubStore() {
 	for delay := firstScrubDelay; host.Sleep(s.lifetime, delay) == nil; delay = scrubPause {
-		if !s.store.IsOpen() {
+		if !s.config.Store.IsOpen() {
 			continue
 		}
-		pacer := host.NewReadPacer(max(minScrubRate, s.GetStoredBytes()/int64(maxScrubDuration/time.Second)))
+		pacer := host.NewReadPacer(max(minScrubRate, s.config.Store.GetStoredBytes()/int64(maxScrubDuration/time.Second)))
 		waitForRead := func(size int) {
 			pacer.WaitAfterRead(s.lifetime, int64(size))
 			s.config.Gate.YieldToRequests()
 		}
-		s.store.VerifyKeys(s.lifetime, waitForRead)
-		s.store.VerifyParity(func(size int) bool {
+		s.config.Store.VerifyKeys(s.lifetime, waitForRead)
+		s.config.Store.VerifyParity(func(size int) bool {
 			waitForRead(size)
-			return s.lifetime.Err() == nil && s.store.GetFailure() == nil
+			return s.lifetime.Err() == nil && s.config.Store.GetFailure() == nil
 		})
 		// The random order spreads the passes that restarts cut short over all groups.
 		groups := s.listGroups()
 		for _, index := range rand.Perm(len(groups)) {
 			groups[index].verifyRows(s.lifetime, waitForRead)
 		}
-		s.metrics.scrubPasses.Inc()
+		s.scrubPasses.Inc()
 	}
 }
 
 // verifyRows reads every attached row, and repairs the damaged ones. It pins no file, so a row may disappear.
 func (g *Group) verifyRows(ctx context.Context, waitForRead func(size int)) {
 	var keys, locations [][]byte
-	g.service.store.ScanSlices(ctx, raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), func(key, location []byte) {
+	prefix := raftstore.MakeGroupKey(raftstore.RowKeyTag, g.config.ID)
+	g.service.config.Store.ScanSlices(ctx, prefix, func(key, location []byte) {
 		keys, locations = append(keys, slices.Clone(key)), append(locations, slices.Clone(location))
 	}, func(int) {
-		values := g.rowFiles.NewRowReader()
+		values := g.files.NewRowReader()
 		defer values.Close()
 		for index := 0; index < len(keys) && ctx.Err() == nil; index++ {
 			value, err := values.ReadValue(locations[index])
-			if waitForRead(len(value)); err != nil {
+			waitForRead(len(value))
+			if err != nil {
 				g.repairRow(ctx, keys[index])
 			}
 		}

@@ -1,4 +1,4 @@
-package consensus
+package rows
 
 import (
 	"errors"
@@ -44,7 +44,8 @@ func (b *repairBackoff) admitRepair() bool {
 func (b *repairBackoff) recordResult(isReadable bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.delay = min(max(2*b.delay, minRepairPause), scrubPause); isReadable {
+	b.delay = min(max(2*b.delay, minRepairPause), scrubPause)
+	if isReadable {
 		b.delay = 0
 	}
 	b.resumeTime = time.Now().Add(b.delay)
@@ -53,36 +54,36 @@ func (b *repairBackoff) recordResult(isReadable bool) {
 // queueRowRepair appends value to the newest file, unless its row has left location.
 func (g *Group) queueRowRepair(key, location, value []byte) {
 	s, size := g.service, int64(len(value))
-	if s.queuedRepairBytes.Add(size) > maxQueuedRepairSize || s.store.IsExhausted() ||
+	if s.queuedRepairBytes.Add(size) > maxQueuedRepairSize || s.config.Store.IsExhausted() ||
 		!g.repairBackoff.admitRepair() {
 		s.queuedRepairBytes.Add(-size)
 		return
 	}
-	var rows AttachedRows
+	var rows raftstore.AttachedRows
 	rows.AddRow(key, value)
-	s.writes.pushItems(logWrite{
-		write: func(batch *Batch) {
-			if g.rowFiles.MoveRow(batch, key, location, rows) {
-				s.metrics.repairedRows.Inc()
-				if g.rowFiles.DetectShortFile(location) {
+	s.config.QueueWrite(
+		func(batch *raftstore.Batch) {
+			if g.files.MoveRow(batch, key, location, rows) {
+				s.repairedRows.Inc()
+				if g.files.DetectShortFile(location) {
 					g.damage.requestVerification()
 				}
 			}
 		},
-		onDurable: func() { g.writtenRepairs.pushItems(rowRepair{key: key, size: size}) },
-	})
+		func() { g.writtenRepairs.PushItems(rowRepair{key: key, size: size}) },
+	)
 }
 
 // verifyRepairs reads the rows of repairs from the disk, and removes the readable ones from g.damage.
 func (g *Group) verifyRepairs(repairs []rowRepair) {
 	areReadable, uncachedNumber := true, uint64(0)
 	for _, repair := range repairs {
-		encoded, _ := g.getRowLocation(repair.key) // readLocalRow reports the error.
+		encoded, _ := g.GetRowLocation(repair.key) // ReadLocalRow reports the error.
 		if location, err := raftstore.DecodeRowLocation(encoded); err == nil && location.FileNumber != uncachedNumber {
 			uncachedNumber = location.FileNumber
-			g.rowFiles.DropCachedPages(uncachedNumber)
+			g.files.DropCachedPages(uncachedNumber)
 		}
-		if _, err := g.readLocalRow(repair.key); err == nil || errors.Is(err, errRowDeleted) {
+		if _, err := g.ReadLocalRow(repair.key); err == nil || errors.Is(err, ErrRowDeleted) {
 			g.damage.removeKey(repair.key)
 		} else {
 			areReadable = false

@@ -1,4 +1,4 @@
-package consensus
+package rows
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/raftstore"
+	"flowdedup/internal/platform/notify"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -31,17 +32,16 @@ type fileRows struct {
 }
 
 // runWrite calls write on the log writer, and waits until its batch is durable.
-func (s *Service) runWrite(write func(*Batch)) error {
-	_, err := callEventLoop(s.lifetime, s, func(reply func(struct{}, error)) {
-		s.writes.pushItems(logWrite{write: write, onDurable: func() { reply(struct{}{}, nil) }})
-	})
-	return err
+func (s *Service) runWrite(write func(*raftstore.Batch)) error {
+	isDurable := make(chan struct{})
+	s.config.QueueWrite(write, func() { close(isDurable) })
+	return notify.Wait(s.lifetime, isDurable)
 }
 
 // discardRows deletes the rows with prefixes. The next load of the state repeats what fails.
 func (g *Group) discardRows(prefixes [][]byte) {
 	if err := g.rewriteRowFiles(prefixes); err != nil && g.service.lifetime.Err() == nil {
-		g.service.config.Logger.Warn("cannot free the space of discarded blocks", "group", g.id, "error", err)
+		g.service.config.Logger.Warn("cannot free the space of discarded blocks", "group", g.config.ID, "error", err)
 	}
 }
 
@@ -52,8 +52,8 @@ func (g *Group) rewriteRowFiles(prefixes [][]byte) error {
 	}
 	// After this write, no row is added to the selected files.
 	isSelected := map[uint64]bool{}
-	if err := g.service.runWrite(func(batch *Batch) {
-		for number, size := range g.rowFiles.FinishFiles(batch) {
+	if err := g.service.runWrite(func(batch *raftstore.Batch) {
+		for number, size := range g.files.FinishFiles(batch) {
 			isSelected[number] = discardedShareDivisor*discarded[number].size >= size
 		}
 	}); err != nil {
@@ -93,11 +93,11 @@ func (g *Group) listRowsByFile(
 		}
 		return true, err
 	}
-	return files, g.service.store.ReadSnapshot(func(source pebble.Reader) (err error) {
-		locations := g.newLocationReader(source)
+	return files, g.service.config.Store.ReadSnapshot(func(source pebble.Reader) (err error) {
+		locations := g.NewLocationReader(source)
 		locations.SetContext(g.service.lifetime)
 		for _, prefix := range prefixes {
-			err = cmp.Or(err, locations.Scan(prefix, GetPrefixEnd(prefix), addRow))
+			err = cmp.Or(err, locations.Scan(prefix, raftstore.GetPrefixEnd(prefix), addRow))
 		}
 		return err
 	})
@@ -105,27 +105,27 @@ func (g *Group) listRowsByFile(
 
 // moveRows appends the rows of file to the newest file.
 func (g *Group) moveRows(file fileRows) error {
-	values := g.rowFiles.NewRowReader()
+	values := g.files.NewRowReader()
 	defer values.Close()
 	for remaining := file.rows; len(remaining) > 0; {
-		if file.size > moveBatchSize && g.service.store.IsExhausted() {
+		if file.size > moveBatchSize && g.service.config.Store.IsExhausted() {
 			return errNoSpaceToMoveRows
 		}
-		var copies []AttachedRows
+		var copies []raftstore.AttachedRows
 		for size := 0; size < moveBatchSize && len(copies) < len(remaining); {
 			row := remaining[len(copies)]
 			value, err := values.ReadValue(row.location)
 			if err != nil {
 				return err
 			}
-			copies, size = append(copies, AttachedRows{}), size+len(value)
+			copies, size = append(copies, raftstore.AttachedRows{}), size+len(value)
 			copies[len(copies)-1].AddRow(row.key, value)
 		}
 		moved := remaining[:len(copies)]
 		remaining = remaining[len(copies):]
-		if err := g.service.runWrite(func(batch *Batch) {
+		if err := g.service.runWrite(func(batch *raftstore.Batch) {
 			for index, row := range moved {
-				g.rowFiles.MoveRow(batch, row.key, row.location, copies[index])
+				g.files.MoveRow(batch, row.key, row.location, copies[index])
 			}
 		}); err != nil {
 			return err
@@ -137,25 +137,28 @@ func (g *Group) moveRows(file fileRows) error {
 // deleteFileRows deletes rows, and the file with number if they are its last.
 func (g *Group) deleteFileRows(number uint64, rows []locatedRow, areLast bool) error {
 	var obsolete []raftstore.RowFile
-	err := g.service.runWrite(func(batch *Batch) {
+	err := g.service.runWrite(func(batch *raftstore.Batch) {
 		for _, row := range rows {
-			batch.Delete(append(raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), row.key...))
+			batch.Delete(append(raftstore.MakeGroupKey(raftstore.RowKeyTag, g.config.ID), row.key...))
 		}
 		if areLast {
-			obsolete = g.rowFiles.DeleteFile(batch, number)
+			obsolete = g.files.DeleteFile(batch, number)
 		}
 	})
 	if err == nil {
-		g.fileRemovals.pushItems(obsolete...)
+		g.fileRemovals.PushItems(obsolete...)
 	}
 	return err
 }
 
-// queueRowDeletion deletes the attached rows in files that are below upper, which is unbounded if nil.
-func (g *Group) queueRowDeletion(upper []byte) {
+// QueueRowDeletion deletes the attached rows in files that are below upper, which is unbounded if nil.
+func (g *Group) QueueRowDeletion(upper []byte) {
 	var obsolete []raftstore.RowFile
-	g.service.writes.pushItems(logWrite{
-		write:     func(batch *Batch) { obsolete = g.rowFiles.DeleteRows(batch, upper) },
-		onDurable: func() { g.fileRemovals.pushItems(obsolete...) },
-	})
+	g.service.config.QueueWrite(
+		func(batch *raftstore.Batch) { obsolete = g.files.DeleteRows(batch, upper) },
+		func() { g.fileRemovals.PushItems(obsolete...) },
+	)
 }
+
+// QueueRowDiscards deletes the attached rows with prefixes, and frees their space.
+func (g *Group) QueueRowDiscards(prefixes [][]byte) { g.discards.PushItems(prefixes...) }

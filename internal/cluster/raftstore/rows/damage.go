@@ -1,4 +1,4 @@
-package consensus
+package rows
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/platform/host"
@@ -43,7 +41,8 @@ type damageSet struct {
 func (d *damageSet) addKey(key []byte) (isFirst bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if isFirst = len(d.lostAt) == 0; isFirst {
+	isFirst = len(d.lostAt) == 0
+	if isFirst {
 		d.lostAt = map[string]time.Time{}
 	}
 	if _, isKnown := d.lostAt[string(key)]; !isKnown && len(d.lostAt) < maxDamagedRowCount {
@@ -105,9 +104,6 @@ func (d *damageSet) addCounts(damage *Damage) {
 	}
 }
 
-// HasQuarantine reports whether the directory held a corrupt store at the start.
-func (s *Service) HasQuarantine() bool { return s.store.HasQuarantine() }
-
 // GetDamage does not wait for the disk.
 func (s *Service) GetDamage() (damage Damage) {
 	for _, group := range s.listGroups() {
@@ -116,9 +112,22 @@ func (s *Service) GetDamage() (damage Damage) {
 	return damage
 }
 
-func (g *Group) recordDamagedRow(key []byte, cause error) {
+// GetDamage is Service.GetDamage for one group.
+func (g *Group) GetDamage() (damage Damage) {
+	g.damage.addCounts(&damage)
+	return damage
+}
+
+// RequestVerification makes the service read all rows of the group, and repair the damaged ones.
+func (g *Group) RequestVerification() {
+	g.damage.requestVerification()
+	g.service.damageFound.NotifyOne()
+}
+
+// RecordDamagedRow makes the service repair the row of key, whose read has failed with cause. It does not block.
+func (g *Group) RecordDamagedRow(key []byte, cause error) {
 	if g.damage.addKey(key) {
-		g.service.config.Logger.Warn("restoring a damaged block from another replica", "group", g.id, "error", cause)
+		g.service.config.Logger.Warn("restoring a damaged block from another replica", "group", g.config.ID, "error", cause)
 	}
 	g.service.damageFound.NotifyOne()
 }
@@ -146,35 +155,21 @@ func (s *Service) repairRows() {
 
 // repairRow restores the row of key if it exists and is unreadable. After a failure, it stays in g.damage.
 func (g *Group) repairRow(ctx context.Context, key []byte) {
-	unpin, values := g.rowFiles.PinFiles(), g.rowFiles.NewRowReader()
-	location, err := g.getRowLocation(key)
+	unpin, values := g.files.PinFiles(), g.files.NewRowReader()
+	location, err := g.GetRowLocation(key)
 	if err == nil {
 		_, err = values.ReadValue(location)
 	}
 	values.Close()
-	if unpin(); err == nil || errors.Is(err, errRowDeleted) {
+	unpin()
+	switch {
+	case err == nil, errors.Is(err, ErrRowDeleted):
 		g.damage.removeKey(key)
-	} else if errors.Is(err, raftstore.ErrRowUnreadable) && g.repairBackoff.isActive() {
-		g.recordDamagedRow(key, err)
-	} else if errors.Is(err, raftstore.ErrRowUnreadable) {
-		value, _ := g.recoverRow(ctx, key, location, err)
+	case !errors.Is(err, raftstore.ErrRowUnreadable):
+	case g.repairBackoff.isActive():
+		g.RecordDamagedRow(key, err)
+	default:
+		value, _ := g.RecoverRow(ctx, key, location, err)
 		g.service.config.Gate.WaitForTransfer(ctx, int64(len(value)))
 	}
-}
-
-// isWithheld reports whether message has an entry that lacks a row. Raft repeats it later.
-func (r *replica) isWithheld(message *raftpb.Message) bool {
-	index := slices.IndexFunc(message.Entries, func(e *raftpb.Entry) bool {
-		return raftstore.GetKind(e) == raftstore.WithheldEntry
-	})
-	if index < 0 {
-		return false
-	}
-	var damage Damage
-	r.group.damage.addCounts(&damage)
-	if damage.LostCount > 0 && message.Entries[index].GetIndex() > r.group.record.Commit {
-		// No other member has the entry, so they can continue only without this log.
-		r.postEvent(func() { r.group.discardReplica(raftstore.ErrRowLost) })
-	}
-	return true
 }

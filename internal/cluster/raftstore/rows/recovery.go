@@ -1,4 +1,4 @@
-package consensus
+package rows
 
 import (
 	"cmp"
@@ -25,16 +25,15 @@ const (
 	rowFetchRetryDelay = time.Second
 )
 
-var (
-	readRowMethod = transport.Method[readRowRequest, readRowResponse]{
-		Name: "consensus.v1.ReadRow", Lane: transport.BulkLane,
-	}
+var readRowMethod = transport.Method[readRowRequest, readRowResponse]{
+	Name: "consensus.v1.ReadRow", Lane: transport.BulkLane,
+}
 
-	errRowDeleted = errors.New("the attached row has been deleted")
-)
+// ErrRowDeleted means that the store has no location for a row.
+var ErrRowDeleted = errors.New("the attached row has been deleted")
 
 type readRowRequest struct {
-	Group GroupID
+	Group raftstore.GroupID
 	Row   raftstore.RowDigest
 }
 
@@ -45,76 +44,81 @@ type readRowResponse struct {
 
 func (s *Service) handleReadRow(ctx context.Context, request *readRowRequest) (*readRowResponse, error) {
 	groups := s.listGroups()
-	index := slices.IndexFunc(groups, func(g *Group) bool { return g.id == request.Group })
+	index := slices.IndexFunc(groups, func(g *Group) bool { return g.config.ID == request.Group })
 	if index < 0 {
 		return nil, fmt.Errorf("group %d is not loaded yet", request.Group)
 	}
-	value, err := groups[index].readLocalRow(request.Row.Key)
+	value, err := groups[index].ReadLocalRow(request.Row.Key)
 	if err == nil && request.Row.IsValue(value) {
 		return &readRowResponse{IsFound: true, Value: value}, nil
 	}
-	if err != nil && !errors.Is(err, raftstore.ErrRowUnreadable) && !errors.Is(err, errRowDeleted) {
+	if err != nil && !errors.Is(err, raftstore.ErrRowUnreadable) && !errors.Is(err, ErrRowDeleted) {
 		return nil, err
 	}
-	value, err = s.store.SearchQuarantines(ctx, request.Group, &request.Row)
+	value, err = s.config.Store.SearchQuarantines(ctx, request.Group, &request.Row)
 	return &readRowResponse{IsFound: value != nil, Value: value}, err
 }
 
-// getRowLocation returns the current encoded raftstore.RowLocation of key, or errRowDeleted.
-func (g *Group) getRowLocation(key []byte) (location []byte, err error) {
-	if g.service.store.IsOpen() {
-		err = g.service.store.ReadSnapshot(func(source pebble.Reader) (err error) {
-			location, err = g.newLocationReader(source).Get(key)
+// GetRowLocation returns the current encoded raftstore.RowLocation of key, or ErrRowDeleted.
+func (g *Group) GetRowLocation(key []byte) (location []byte, err error) {
+	if g.service.config.Store.IsOpen() {
+		err = g.service.config.Store.ReadSnapshot(func(source pebble.Reader) (err error) {
+			location, err = g.NewLocationReader(source).Get(key)
 			return err
 		})
 	}
 	if location == nil {
-		return nil, cmp.Or(err, errRowDeleted)
+		return nil, cmp.Or(err, ErrRowDeleted)
 	}
 	return location, err
 }
 
-// readLocalRow returns a copy of this node's value of key.
-func (g *Group) readLocalRow(key []byte) (value []byte, err error) {
-	defer g.rowFiles.PinFiles()()
-	location, err := g.getRowLocation(key)
-	if errors.Is(err, errRowDeleted) {
+// ReadLocalRow returns a copy of this node's value of key.
+func (g *Group) ReadLocalRow(key []byte) (value []byte, err error) {
+	defer g.files.PinFiles()()
+	location, err := g.GetRowLocation(key)
+	if errors.Is(err, ErrRowDeleted) {
 		// A row of format version 3 is a key of the state machine.
-		if g.ReadLocal(func(reader *Reader) (err error) { value, err = reader.Get(key); return err }) == nil && value != nil {
+		readValue := func(reader *raftstore.Reader) (err error) {
+			value, err = reader.Get(key)
+			return err
+		}
+		if g.config.ReadState(readValue) == nil && value != nil {
 			return value, nil
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	values := g.rowFiles.NewRowReader()
+	values := g.files.NewRowReader()
 	defer values.Close()
 	if value, err = values.ReadValue(location); err != nil {
-		g.recordDamagedRow(key, err)
+		g.RecordDamagedRow(key, err)
 		return nil, err
 	}
 	return slices.Clone(value), nil
 }
 
-// recoverRow returns the value of the row whose read at location has failed with cause, and restores the local copy.
-func (g *Group) recoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
+// RecoverRow returns the value of the row whose read at location has failed with cause, and restores the local copy.
+func (g *Group) RecoverRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
 	digest, err := raftstore.NewRowDigest(key, location)
 	if err != nil {
 		return nil, err
 	}
-	g.recordDamagedRow(key, cause)
-	value, err := g.fetchRow(cmp.Or(ctx, g.service.lifetime), digest, g.GetStatus().Replicas)
-	if g.damage.setLost(key, errors.Is(err, raftstore.ErrRowLost)); err != nil {
+	g.RecordDamagedRow(key, cause)
+	value, err := g.FetchRow(cmp.Or(ctx, g.service.lifetime), digest, g.config.ListPeers())
+	g.damage.setLost(key, errors.Is(err, raftstore.ErrRowLost))
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", cause, err)
 	}
 	g.queueRowRepair(digest.Key, slices.Clone(location), value)
 	return value, nil
 }
 
-// waitForRow is recoverRow for the state machine, which cannot continue without the row.
-func (g *Group) waitForRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
+// WaitForRow is RecoverRow for the state machine, which cannot continue without the row.
+func (g *Group) WaitForRow(ctx context.Context, key, location []byte, cause error) ([]byte, error) {
 	for {
-		value, err := g.recoverRow(ctx, key, location, cause)
+		value, err := g.RecoverRow(ctx, key, location, cause)
 		if err == nil || errors.Is(err, raftstore.ErrRowLost) || pebblefs.IsCorruption(err) ||
 			host.Sleep(g.service.lifetime, rowFetchRetryDelay) != nil {
 			return value, err
@@ -122,9 +126,9 @@ func (g *Group) waitForRow(ctx context.Context, key, location []byte, cause erro
 	}
 }
 
-// fetchRow asks this node and all replicas at once. It returns ErrRowLost if all have answered without the value.
-func (g *Group) fetchRow(ctx context.Context, digest raftstore.RowDigest, replicas []ReplicaStatus) ([]byte, error) {
-	s, request := g.service, &readRowRequest{Group: g.id, Row: digest}
+// FetchRow asks this node and all replicas at once. It returns ErrRowLost if all have answered without the value.
+func (g *Group) FetchRow(ctx context.Context, digest raftstore.RowDigest, replicas []raftstore.Peer) ([]byte, error) {
+	s, request := g.service, &readRowRequest{Group: g.config.ID, Row: digest}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, rowFetchTimeout)
@@ -139,7 +143,7 @@ func (g *Group) fetchRow(ctx context.Context, digest raftstore.RowDigest, replic
 		results <- result{response, err}
 	})
 	for _, replica := range replicas {
-		if replica.Node != s.config.Process.Node {
+		if replica.Node != s.config.Node {
 			callCount++
 			calls.Go(func() {
 				peer := transport.Peer{Node: replica.Node, Address: replica.Address}
@@ -162,7 +166,7 @@ func (g *Group) fetchRow(ctx context.Context, digest raftstore.RowDigest, replic
 	return nil, failure
 }
 
-// newLocationReader returns the view of source that has the encoded location of each attached row.
-func (g *Group) newLocationReader(source pebble.Reader) *Reader {
-	return raftstore.NewReader(source, raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), g.getGate())
+// NewLocationReader returns the view of source that has the encoded location of each attached row.
+func (g *Group) NewLocationReader(source pebble.Reader) *raftstore.Reader {
+	return raftstore.NewReader(source, raftstore.MakeGroupKey(raftstore.RowKeyTag, g.config.ID), g.config.Gate)
 }
