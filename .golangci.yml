@@ -83,6 +83,14 @@ linters:
           allow:
             - flowdedup/internal/platform
             - flowdedup/internal/cluster
+        raftstore:
+          files: ["**/internal/cluster/raftstore/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - flowdedup/internal/platform
+            - flowdedup/internal/cluster/raftstore
+            - flowdedup/internal/cluster/transport$
         stream:
           files: ["**/internal/stream/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

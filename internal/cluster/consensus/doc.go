@@ -1,4 +1,4 @@
-// Package consensus runs a node's Raft groups (go.etcd.io/raft/v3) on one lazily opened Pebble store.
+// Package consensus runs a node's Raft groups (go.etcd.io/raft/v3) on one lazily opened store (package raftstore).
 //
 // # Concurrency
 //
@@ -19,6 +19,8 @@
 //     of a committed membership that excludes it.
 //  5. A snapshot is written beside the current state and installed by one atomic batch.
 //  6. A file of attached rows is synced before a batch refers to it, and removed after its deletion is durable.
+//  7. While a quarantined store may hold a committed entry that no intact log has, no restarted replica is validated
+//     (blockage.go). A merge (merge.go) or a forced reconfiguration (force.go) ends that.
 //
 // docs/formats/raft-store.md describes the keys and messages.
 package consensus

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/raftstore/rows"
+	"flowdedup/internal/cluster/raftstore/salvage"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -70,8 +70,6 @@ type Service struct {
 	groupsChanged notify.Signal
 	// snapshotSlots limits the concurrent outgoing snapshots.
 	snapshotSlots chan struct{}
-	// quarantineLock is held while a quarantined database is open.
-	quarantineLock *semaphore.Weighted
 
 	// lifetime ends when the event loop has stopped.
 	lifetime context.Context
@@ -96,15 +94,14 @@ type Service struct {
 // New opens the store if one exists and registers the peer methods. Run closes the store.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config:         config,
-		metrics:        newMetrics(config.Metrics),
-		events:         make(chan func(), eventQueueSize),
-		groupsChanged:  notify.NewSignal(),
-		snapshotSlots:  make(chan struct{}, maxConcurrentSnapshots),
-		quarantineLock: semaphore.NewWeighted(1),
-		placements:     map[GroupID]Placement{},
-		startedGroups:  map[GroupID]*Group{},
-		peers:          map[model.NodeID]*peerState{},
+		config:        config,
+		metrics:       newMetrics(config.Metrics),
+		events:        make(chan func(), eventQueueSize),
+		groupsChanged: notify.NewSignal(),
+		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
+		placements:    map[GroupID]Placement{},
+		startedGroups: map[GroupID]*Group{},
+		peers:         map[model.NodeID]*peerState{},
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.writes = workqueue.New(&s.workers, s.commitWrites)
@@ -127,7 +124,7 @@ func New(config Config) (*Service, error) {
 	copyMethod.Handle(config.Transport, s.handleCopy)
 	forceMethod.Handle(config.Transport, s.handleForce)
 	deleteRowsMethod.Handle(config.Transport, s.handleDeleteRows)
-	scanMethod.Handle(config.Transport, s.handleScan)
+	salvage.ServeScans(config.Transport, s.store, s.lookUpReplica)
 	return s, nil
 }
 

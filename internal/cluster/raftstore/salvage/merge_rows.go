@@ -1,4 +1,4 @@
-package consensus
+package salvage
 
 import (
 	"context"
@@ -18,12 +18,12 @@ const maxRowKeyCount = 8 << 10
 
 // mergeAttachedRows gives the store a location for every attached row of the result, whose log is tail, and adds the
 // locations to m.replays. A missing row gets a placeholder, which repairRows replaces.
-func (m *replicaMerge) mergeAttachedRows(ctx context.Context, sources probeResults, tail []byte) error {
-	if m.group.id == MetadataGroup {
+func (m *Merge) mergeAttachedRows(ctx context.Context, sources []*Source, tail []byte) error {
+	if m.Group == raftstore.MetadataGroup {
 		return nil
 	}
 	addRows := func(locations []byte) error { return m.addPlaceholders(ctx, locations) }
-	err := m.mergeRange(ctx, probeResults{m.local}, raftstore.RowKeyTag, addRows)
+	err := m.mergeRange(ctx, []*Source{m.Local}, raftstore.RowKeyTag, addRows)
 	if errors.Is(err, errNoIntactCopy) {
 		if err = m.mergeRange(ctx, sources, raftstore.RowKeyTag, addRows); err == nil {
 			err = m.mergeRecentRows(ctx, tail)
@@ -42,7 +42,7 @@ func (m *replicaMerge) mergeAttachedRows(ctx context.Context, sources probeResul
 
 // mergeRecentRows adds the rows of m.replays and tail that mergeRange has omitted, because a source is known to have
 // only the rows of the entries that it has applied.
-func (m *replicaMerge) mergeRecentRows(ctx context.Context, tail []byte) error {
+func (m *Merge) mergeRecentRows(ctx context.Context, tail []byte) error {
 	missing, logs := map[string]uint64{}, [][]byte{tail}
 	for _, replay := range m.replays {
 		logs = append(logs, replay.Entries)
@@ -70,17 +70,17 @@ func (m *replicaMerge) mergeRecentRows(ctx context.Context, tail []byte) error {
 
 // fetchRowLocations adds a placeholder for each key of missing, unless its row has been deleted. The values of missing
 // are the indexes of the rows' entries. Without a readable location, the files of two sources must agree on the value.
-func (m *replicaMerge) fetchRowLocations(ctx context.Context, missing map[string]uint64) error {
-	var found AttachedRows
+func (m *Merge) fetchRowLocations(ctx context.Context, missing map[string]uint64) error {
+	var found raftstore.AttachedRows
 	var deletedKeys []string
 	addLocation := func(key, location []byte) {
 		found.AddRow(key, location)
 		delete(missing, string(key))
 	}
-	if err := m.requestRowLocations(ctx, missing, false, func(source *probeResponse, key, location []byte) {
+	if err := m.requestRowLocations(ctx, missing, false, func(source *Source, key, location []byte) {
 		if len(location) > 0 {
 			addLocation(key, location)
-		} else if source == m.local || source.getAppliedPosition().Index >= missing[string(key)] {
+		} else if source == m.Local || source.Applied.Index >= missing[string(key)] {
 			deletedKeys = append(deletedKeys, string(key))
 		}
 	}); err != nil {
@@ -90,7 +90,7 @@ func (m *replicaMerge) fetchRowLocations(ctx context.Context, missing map[string
 		delete(missing, key)
 	}
 	isReported := map[[2]string]bool{}
-	if err := m.requestRowLocations(ctx, missing, true, func(_ *probeResponse, key, location []byte) {
+	if err := m.requestRowLocations(ctx, missing, true, func(_ *Source, key, location []byte) {
 		row := [2]string{string(key), string(location)}
 		if isReported[row] {
 			addLocation(key, location)
@@ -106,12 +106,12 @@ func (m *replicaMerge) fetchRowLocations(ctx context.Context, missing map[string
 }
 
 // requestRowLocations asks each quarantined source for the keys of missing, from which visit may delete.
-func (m *replicaMerge) requestRowLocations(
+func (m *Merge) requestRowLocations(
 	ctx context.Context, missing map[string]uint64, usesRowFiles bool,
-	visit func(source *probeResponse, key, location []byte),
+	visit func(source *Source, key, location []byte),
 ) error {
-	for _, source := range m.sources {
-		if source.Quarantined == nil || len(missing) == 0 {
+	for _, source := range m.Sources {
+		if !source.IsQuarantined || len(missing) == 0 {
 			continue
 		}
 		request := scanRequest{Tag: raftstore.RowKeyTag, UsesRowFiles: usesRowFiles}
@@ -133,11 +133,11 @@ func (m *replicaMerge) requestRowLocations(
 	return nil
 }
 
-func (m *replicaMerge) addPlaceholders(ctx context.Context, locations []byte) error {
+func (m *Merge) addPlaceholders(ctx context.Context, locations []byte) error {
 	var missing []raftstore.RowDigest
 	var failure error
 	_, err := raftstore.VisitRows(locations, func(key, location []byte, _ int) {
-		_, err := m.group.rows.GetRowLocation(key)
+		_, err := m.Rows.GetRowLocation(key)
 		if errors.Is(err, rows.ErrRowDeleted) {
 			var digest raftstore.RowDigest
 			digest, err = raftstore.NewRowDigest(key, location)
@@ -148,15 +148,15 @@ func (m *replicaMerge) addPlaceholders(ctx context.Context, locations []byte) er
 	if err = errors.Join(err, failure); err != nil || len(missing) == 0 {
 		return err
 	}
-	return m.writeBatch(ctx, func(batch *Batch) {
+	return m.Target.WriteBatch(ctx, func(batch *raftstore.Batch) {
 		for _, digest := range missing {
-			m.group.rowFiles.AppendPlaceholder(batch, digest)
+			m.Files.AppendPlaceholder(batch, digest)
 		}
 	})
 }
 
 // locateRows returns the keys and locations of the attached rows of entries, except the deleted ones.
-func (m *replicaMerge) locateRows(entries []byte) (locations []byte, err error) {
+func (m *Merge) locateRows(entries []byte) (locations []byte, err error) {
 	err = m.visitEntryRows(entries, func(key, location []byte, _ uint64) {
 		if location != nil {
 			locations = protowire.AppendBytes(protowire.AppendBytes(locations, key), location)
@@ -167,13 +167,13 @@ func (m *replicaMerge) locateRows(entries []byte) (locations []byte, err error) 
 
 // visitEntryRows calls visit for each attached row of entries, a result of readEntries. location is nil if the store
 // has none.
-func (m *replicaMerge) visitEntryRows(entries []byte, visit func(key, location []byte, entryIndex uint64)) error {
+func (m *Merge) visitEntryRows(entries []byte, visit func(key, location []byte, entryIndex uint64)) error {
 	var failure error
 	_, err := raftstore.VisitRows(entries, func(key, value []byte, _ int) {
 		entry, err := raftstore.DecodeEntry(key, value)
 		if err == nil && raftstore.GetKind(entry) == raftstore.AttachedEntry {
 			_, _, err = raftstore.SplitEntry(raftstore.GetPayload(entry), func(key, _ []byte) {
-				if location, err := m.group.rows.GetRowLocation(key); err == nil || errors.Is(err, rows.ErrRowDeleted) {
+				if location, err := m.Rows.GetRowLocation(key); err == nil || errors.Is(err, rows.ErrRowDeleted) {
 					visit(key, location, entry.GetIndex())
 				} else if failure == nil {
 					failure = fmt.Errorf("locate row %x: %w", key, err)

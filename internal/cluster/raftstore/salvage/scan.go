@@ -1,4 +1,4 @@
-package consensus
+package salvage
 
 import (
 	"bytes"
@@ -8,10 +8,14 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/cluster/raftstore"
+	"flowdedup/internal/cluster/raftstore/rows"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/priority"
 )
 
 // maxScanSize is the size of the rows after which a scanResponse ends.
@@ -23,7 +27,7 @@ var scanMethod = transport.Method[scanRequest, scanResponse]{
 
 // scanRequest asks for the keys with Tag in [Lower, Upper) of the receiver's QuarantinedReplica.
 type scanRequest struct {
-	Group GroupID
+	Group raftstore.GroupID
 	// Last identifies the QuarantinedReplica.
 	Last         raftstore.Position
 	Tag          byte
@@ -44,7 +48,7 @@ type stateReplay struct {
 	// size and the checksum apply to the receiver. Both are in the format of AttachedRows.
 	Entries, RowLocations []byte
 	// RowSources are the nodes to ask for an attached row.
-	RowSources []Peer
+	RowSources []raftstore.Peer
 }
 
 type scanResponse struct {
@@ -55,68 +59,93 @@ type scanResponse struct {
 	Failure    string `cbor:",omitempty"`
 }
 
-func (s *Service) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
-	if request.IntactAppliedIndex != 0 {
-		return s.scanIntactReplica(ctx, request)
-	}
-	var replica *raftstore.QuarantinedReplica
-	group, err := callEventLoop(ctx, s, func(reply func(*Group, error)) {
-		group := s.startedGroups[request.Group]
-		if group == nil || group.quarantined == nil || group.quarantined.Last != request.Last {
-			reply(nil, fmt.Errorf("group %d has no quarantined log that ends at %v", request.Group, request.Last))
-			return
-		}
-		replica = group.quarantined
-		reply(group, nil)
-	})
-	if err != nil {
+// Replica is this node's part of a group, as it is when a scan starts.
+type Replica struct {
+	Group  raftstore.GroupID
+	Record raftstore.Record
+	// Quarantined is nil unless the node's last log is in a quarantined database.
+	Quarantined *raftstore.QuarantinedReplica
+	Rows        *rows.Group
+	Files       *raftstore.RowFiles
+	// Gate, unless nil, makes the scan background work.
+	Gate *priority.Gate
+	// IsLoaded reports whether the running state machine has the state of generation.
+	IsLoaded func(generation uint32) bool
+	// ApplyEntries loads a new state machine from batch, and applies entries to it.
+	ApplyEntries func(batch *raftstore.Batch, entries []*raftpb.Entry) error
+}
+
+// ReplicaLookup returns this node's part of group. If isIntact, it fails while the running replica is loading.
+type ReplicaLookup func(ctx context.Context, group raftstore.GroupID, isIntact bool) (*Replica, error)
+
+type server struct {
+	store         *raftstore.Store
+	lookUpReplica ReplicaLookup
+	// quarantineLock is held while a quarantined database is open.
+	quarantineLock *semaphore.Weighted
+}
+
+// ServeScans makes the replicas in store available to the merges of all nodes.
+func ServeScans(peers *transport.Transport, store *raftstore.Store, lookUpReplica ReplicaLookup) {
+	s := &server{store: store, lookUpReplica: lookUpReplica, quarantineLock: semaphore.NewWeighted(1)}
+	scanMethod.Handle(peers, s.handleScan)
+}
+
+func (s *server) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
+	r, err := s.lookUpReplica(ctx, request.Group, request.IntactAppliedIndex != 0)
+	switch {
+	case err != nil:
 		return nil, err
+	case request.IntactAppliedIndex != 0:
+		return s.scanIntactReplica(ctx, r, request)
+	case r.Quarantined == nil || r.Quarantined.Last != request.Last:
+		return nil, fmt.Errorf("group %d has no quarantined log that ends at %v", request.Group, request.Last)
 	}
 	if err := s.quarantineLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.quarantineLock.Release(1)
 	response := &scanResponse{}
-	if err := group.scanQuarantine(ctx, replica, request, response); err != nil {
+	if err := s.scanQuarantine(ctx, r, request, response); err != nil {
 		response.IsComplete, response.Failure = false, err.Error()
 	}
 	return response, nil
 }
 
-func (g *Group) scanQuarantine(
-	ctx context.Context, replica *raftstore.QuarantinedReplica, request *scanRequest, response *scanResponse,
+func (s *server) scanQuarantine(
+	ctx context.Context, r *Replica, request *scanRequest, response *scanResponse,
 ) (err error) {
 	if request.UsesRowFiles {
 		ctx, cancel := context.WithTimeout(ctx, scanTimeout/4)
 		defer cancel()
-		response.Rows, err = g.service.store.DigestQuarantinedRows(ctx, g.id, request.RowKeys)
+		response.Rows, err = s.store.DigestQuarantinedRows(ctx, r.Group, request.RowKeys)
 		return err
 	}
-	return g.service.store.UseQuarantine(g.id, replica, func(database *pebble.DB) error {
-		return g.scanDatabase(ctx, database, replica, request, response)
+	return s.store.UseQuarantine(r.Group, r.Quarantined, func(database *pebble.DB) error {
+		return r.scanDatabase(ctx, database, r.Quarantined, request, response)
 	})
 }
 
-func (g *Group) scanDatabase(
+func (r *Replica) scanDatabase(
 	ctx context.Context, database *pebble.DB, replica *raftstore.QuarantinedReplica,
 	request *scanRequest, response *scanResponse,
 ) error {
 	if request.RowKeys != nil {
-		response.Rows = raftstore.LookUpRowLocations(database, g.id, request.RowKeys)
+		response.Rows = raftstore.LookUpRowLocations(database, r.Group, request.RowKeys)
 		return nil
 	}
 	overlay := database.NewIndexedBatch()
 	defer func() { _ = overlay.Close() }() // It is never committed.
 	if request.Replay != nil {
-		if err := g.replayEntries(ctx, overlay, replica, request.Replay); err != nil {
+		if err := r.replayEntries(ctx, overlay, replica, request.Replay); err != nil {
 			return err
 		}
 	}
-	prefix := raftstore.MakeGroupKey(request.Tag, g.id)
+	prefix := raftstore.MakeGroupKey(request.Tag, r.Group)
 	if request.Tag == raftstore.StateKeyTag {
-		prefix = raftstore.MakeStatePrefix(g.id, replica.Record.Generation)
+		prefix = raftstore.MakeStatePrefix(r.Group, replica.Record.Generation)
 	}
-	reader := raftstore.NewReader(overlay, prefix, g.getGate())
+	reader := raftstore.NewReader(overlay, prefix, r.Gate)
 	reader.SetContext(ctx)
 	response.IsComplete = true
 	addRow := func(key, value []byte) (bool, error) {
@@ -128,37 +157,29 @@ func (g *Group) scanDatabase(
 		return response.IsComplete, nil
 	}
 	if request.Tag == raftstore.LogKeyTag && len(request.Lower) == 8 {
-		return raftstore.VisitLogValues(overlay, g.id, binary.BigEndian.Uint64(request.Lower), addRow)
+		return raftstore.VisitLogValues(overlay, r.Group, binary.BigEndian.Uint64(request.Lower), addRow)
 	}
 	return reader.Scan(request.Lower, request.Upper, addRow)
 }
 
 // replayEntries applies replay to overlay with a new state machine. It fails if that reads anything unreadable.
-func (g *Group) replayEntries(
+func (r *Replica) replayEntries(
 	ctx context.Context, overlay *pebble.Batch, replica *raftstore.QuarantinedReplica, replay *stateReplay,
 ) error {
-	factory, isFactory := g.machine.(MachineFactory)
-	if !isFactory {
-		return errors.New("the state machine is no MachineFactory")
-	}
 	entries, err := raftstore.DecodeEntries(replay.Entries, replica.Applied.Index+1)
 	if err != nil || len(entries) == 0 {
 		return err
 	}
 	locations := raftstore.NewBatch(overlay)
-	locations.SetRows(raftstore.MakeGroupKey(raftstore.RowKeyTag, g.id), replay.RowLocations)
+	locations.SetRows(raftstore.MakeGroupKey(raftstore.RowKeyTag, r.Group), replay.RowLocations)
 	fetchRow := func(_ context.Context, key, location []byte, _ error) ([]byte, error) {
 		digest, err := raftstore.NewRowDigest(key, location)
 		if err != nil {
 			return nil, err
 		}
-		return g.rows.FetchRow(ctx, digest, replay.RowSources)
+		return r.Rows.FetchRow(ctx, digest, replay.RowSources)
 	}
-	machine := factory.NewMachine()
-	batch := raftstore.NewStateBatch(overlay, g.rowFiles, replica.Record.Generation, g.getGate(), fetchRow)
-	if err := machine.Load(&batch.Reader); err != nil {
-		return fmt.Errorf("load state: %w", err)
-	}
-	_, err = executeEntries(machine, batch, entries)
+	batch := raftstore.NewStateBatch(overlay, r.Files, replica.Record.Generation, r.Gate, fetchRow)
+	err = r.ApplyEntries(batch, entries)
 	return errors.Join(err, batch.GetError(), locations.GetError())
 }
