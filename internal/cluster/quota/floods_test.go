@@ -128,3 +128,11 @@ func TestFastFloodThatPausesWhileItIsLimitedFillsNoSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodIsLimitedAlthoughItsSpansTakeMemoryLate(t *testing.T) {
+	cluster := newTestCluster()
+	cluster.limitDelay, cluster.assemblyDelay = 2*time.Second, 4
+	cluster.runFor(time.Hour)
+	cluster.services["flood"] = &Usage{Spans: 1e6, Bytes: 1e6}
+	require.NoError(t, cluster.checkFill(time.Minute))
+}

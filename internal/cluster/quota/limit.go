@@ -68,7 +68,7 @@ type Limit struct {
 	Resource  Resource `cbor:",omitempty"`
 	Cause     Cause    `cbor:",omitempty"`
 	Threshold float64  `cbor:",omitempty"`
-	// BurstFill is the part of Resource that the traffic which started the limit would fill before another limit applies.
+	// BurstFill is the part of the logs that the traffic which started the limit would fill before another one applies.
 	BurstFill float64 `cbor:",omitempty"`
 }
 

@@ -166,14 +166,14 @@ func (p *Policy) findLimit(input Input, name string, buckets *bucketSet) *Limit 
 		return &Limit{
 			Mode: Automatic, Since: input.Time, Resource: resource, Cause: cause,
 			Threshold: cause.getSignal(&history.recent) / 2,
-			BurstFill: max(p.getFullestTrend(resource).slope, 0) * 2 * recentTime.Seconds(),
+			BurstFill: max(p.fullestLog.slope, 0) * 2 * recentTime.Seconds(),
 		}
 	}
 	if bucket := history.findOverflow(buckets); bucket != nil {
 		return startLimit(bucket.resource, bucket.causes...)
 	}
 	for _, offense := range offenseTable {
-		if !p.isShort(input, offense.resource) || !p.isAboutToFill(offense.resource) {
+		if !p.isShort(input, offense.resource) || offense.resource == LogSpace && !p.areLogsAboutToFill() {
 			continue
 		}
 		isInGroup := offense.cause == ConstantTraceID && p.isInConstantIDGroup(history)
@@ -198,26 +198,13 @@ func (p *Policy) isShort(input Input, resource Resource) bool {
 	}
 }
 
-// isAboutToFill reports whether some node would fill LogSpace or AssemblyMemory if the current traffic lasted for the
-// time that a limit needs to apply, and the usual traffic followed. A burst that fits is thus never limited.
-func (p *Policy) isAboutToFill(resource Resource) bool {
-	trend := p.getFullestTrend(resource)
-	if resource == LogSpace {
-		trend.fill *= p.logGrowth
-	}
+// areLogsAboutToFill reports whether some node would fill its logs if the current traffic lasted for the time that a
+// limit needs to apply, and the usual traffic followed. A burst that fits is thus never limited. Memory has no such
+// condition, because assembly sees a span only seconds after its arrival.
+func (p *Policy) areLogsAboutToFill() bool {
+	trend := p.fullestLog
+	trend.fill *= p.logGrowth
 	return trend.isFullWithin(recentTime)
-}
-
-// getFullestTrend returns zero unless resource is LogSpace or AssemblyMemory.
-func (p *Policy) getFullestTrend(resource Resource) fillTrend {
-	switch resource {
-	case LogSpace:
-		return p.fullestLog
-	case AssemblyMemory:
-		return p.memory
-	default:
-		return fillTrend{}
-	}
 }
 
 // isOffender reports whether a service shows cause, and has grown twice as much as the others in measure. If many
@@ -293,11 +280,16 @@ func (p *Policy) hasEnded(input Input, limit *Limit, history *serviceHistory, bu
 	if input.Cursor.Sub(limit.Since) < recentTime {
 		return false // The flood's accepted traces would be charged after the reset, and start another limit.
 	}
-	// Only spans without the cause show that it has ended. Otherwise clients may be holding back another burst.
-	mayBurst := limit.Cause == SpanRate || history.latest[Spans] == 0
-	hasRoom := !mayBurst || p.getFullestTrend(limit.Resource).fill+limit.BurstFill < maxSpaceFill
-	return input.Time.Sub(history.causeSeenAt).Seconds() > quietSeconds && hasRoom ||
+	return input.Time.Sub(history.causeSeenAt).Seconds() > quietSeconds && !p.needsLogSpace(input, limit, history) ||
 		input.Time.Sub(limit.Since) > retestTime && p.canRetest(input, limit, history, buckets)
+}
+
+// needsLogSpace reports whether limit must wait until the logs have room for another burst, or have released the last
+// one. Only spans without the cause show that clients hold none back.
+func (p *Policy) needsLogSpace(input Input, limit *Limit, history *serviceHistory) bool {
+	mayBurst := limit.Cause == SpanRate || history.latest[Spans] == 0
+	return mayBurst && p.fullestLog.fill+limit.BurstFill >= maxSpaceFill &&
+		input.Cursor.Sub(limit.Since) < input.Settings.Window+input.Settings.Lookback
 }
 
 // canRetest reports whether the resource of limit has room to accept the service again.

@@ -32,6 +32,8 @@ type testCluster struct {
 	areLinksBehind bool
 	// limitDelay is the time until the nodes apply a limit.
 	limitDelay time.Duration
+	// assemblyDelay is the number of seconds after which a span takes memory.
+	assemblyDelay int
 }
 
 func newTestCluster() *testCluster {
@@ -71,7 +73,8 @@ func (c *testCluster) runFor(duration time.Duration) (maxFill float64) {
 		stored := c.sumAccepted(NewStoredBytes, delay) - c.sumAccepted(NewStoredBytes, delay-1)
 		report.Services["flood"][NewStoredBytes], c.storedBytes = stored, c.storedBytes+stored
 		c.accepted, c.now = append(c.accepted, accepted), c.now.Add(time.Second)
-		report.LogFill, report.MemoryFill = c.sumAccepted(Bytes, 330)/3e9, c.sumAccepted(Spans, 30)/20e6
+		report.LogFill = c.sumAccepted(Bytes, 330) / 3e9
+		report.MemoryFill = (c.sumAccepted(Spans, 30+c.assemblyDelay) - c.sumAccepted(Spans, c.assemblyDelay)) / 20e6
 		maxFill = max(maxFill, report.LogFill, report.MemoryFill)
 		c.snapshot = c.policy.UpdateLimits(Input{
 			Time: c.now, Settings: model.Settings{Window: 30 * time.Second, Lookback: 5 * time.Minute},
