@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/test/knownissues"
 )
 
 // checkFill returns an error if the logs or the memory fill up within duration, so that every service is refused.
@@ -129,10 +131,19 @@ func TestFastFloodThatPausesWhileItIsLimitedFillsNoSpace(t *testing.T) {
 	}
 }
 
-func TestFloodIsLimitedAlthoughItsSpansTakeMemoryLate(t *testing.T) {
+// checkMemoryFlood returns the result of checkFill for a flood that fills the memory in fillTime.
+func checkMemoryFlood(fillTime time.Duration) error {
 	cluster := newTestCluster()
 	cluster.limitDelay, cluster.assemblyDelay = 2*time.Second, 4
 	cluster.runFor(time.Hour)
-	cluster.services["flood"] = &Usage{Spans: 1e6, Bytes: 1e6}
-	require.NoError(t, cluster.checkFill(time.Minute))
+	cluster.services["flood"] = &Usage{Spans: 20e6 / fillTime.Seconds(), Bytes: 1e6}
+	return cluster.checkFill(time.Minute)
+}
+
+func TestFloodIsLimitedAlthoughItsSpansTakeMemoryLate(t *testing.T) {
+	require.NoError(t, checkMemoryFlood(20*time.Second))
+}
+
+func TestFloodThatFillsTheMemoryInFiveSecondsIsLimitedFirst(t *testing.T) {
+	knownissues.ExpectFailure(t, checkMemoryFlood(5*time.Second))
 }
