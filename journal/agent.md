@@ -21,6 +21,10 @@ span, and waited 10 s or more for a paused node.
 
 A budget of 3% alone left the requests that were pending on a slow node: at 100 requests/s in virtual time, they took up to its 5 s. They may now
 overdraw the budget by 64 once the standby has won a race. With 12 agents and three nodes that shared one saturated core, repeats were 2.2% of 97,000 requests.
+With that core cut to a third by other processes, they were 1.8% and 1.9% of 42,000.
+
+In the first of those two runs, 22% of the requests ended as `DEADLINE_EXCEEDED`. A retry that starts 250 ms before the deadline is still in the node's
+admission queue when it is cancelled. With at least 1.5 s for a retry on an overloaded node, 12% did. The cause of the rest was not examined.
 
 With five nodes and 50,000 spans/s, the slowest export took 442 ms when the primary was paused, 100 ms when it was killed, and 91 ms when it was stopped. Each is one run.
 
@@ -35,6 +39,8 @@ At 670 spans/s, in µs a span. The variants of a run ran at the same time.
 | Also with the node's `ScaleProcessors`, which samples every 100 ms and keeps two when idle | 8.6 | 43 |
 | **One processor** | **4.1 to 4.3** | **28 to 30** |
 | One, with the timer slack | 4.2 | 29 |
+
+Saturated with captured spans, one run gave 362,000 spans per CPU-second with masking and 600,000 without.
 
 One processor does not change the saturated cost on one core. Of 36 MB of RSS, 27 MB are pages of the shared executable, whether or not it is
 stripped. A smaller RSS needs a binary without the server.

@@ -20,8 +20,9 @@ const (
 	firstRetryDelay = 50 * time.Millisecond
 	maxRetryDelay   = time.Second
 	// minAttemptDuration is the least remaining time for a retry. A later one would turn a refusal into an unknown
-	// outcome.
-	minAttemptDuration = 250 * time.Millisecond
+	// outcome. An overloaded node takes longer, since it refuses only after a share of the timeout.
+	minAttemptDuration         = 250 * time.Millisecond
+	minOverloadAttemptDuration = 1500 * time.Millisecond
 )
 
 // Request is a request to deliver.
@@ -44,8 +45,8 @@ type delivery struct {
 	savedCount int
 	// result is the most decisive result of the current round.
 	result Result
-	// isBackoffRequired is true if the node of result has no spare capacity or limits the service.
-	isBackoffRequired bool
+	// hasSpareCapacity describes the node of result.
+	hasSpareCapacity bool
 }
 
 // attempt is a finished attempt.
@@ -84,12 +85,15 @@ func (d *delivery) mayRetry() bool { return d.MayRetry != nil && d.MayRetry() }
 // waitForRetry reports whether another round follows. It shortens the last delay to fit the deadline.
 func (d *delivery) waitForRetry(ctx context.Context, roundCount int) bool {
 	delay := getBackoff(firstRetryDelay, roundCount, maxRetryDelay)
-	if d.isBackoffRequired {
+	if d.result.Outcome == Limited || !d.hasSpareCapacity {
 		delay = max(delay, d.result.RetryDelay*4/3)
 	}
 	delay = addJitter(delay)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		remaining := time.Until(deadline) - minAttemptDuration
+		if !d.hasSpareCapacity {
+			remaining = time.Until(deadline) - minOverloadAttemptDuration
+		}
 		if remaining < firstRetryDelay {
 			return false
 		}
@@ -151,8 +155,8 @@ func (d *delivery) addResult(last attempt, isFirstOfRound bool) {
 	}
 	isFinal := d.result.Outcome == Acknowledged || d.result.Outcome == Rejected
 	if isFirstOfRound || !isFinal || d.isComplete(last.result) && !d.isComplete(d.result) {
-		_, hasSpareCapacity := last.connection.getState()
-		d.result, d.isBackoffRequired = last.result, last.result.Outcome == Limited || !hasSpareCapacity
+		d.result = last.result
+		_, d.hasSpareCapacity = last.connection.getState()
 	}
 }
 

@@ -140,6 +140,19 @@ func TestResultAccountsForEveryAttempt(t *testing.T) {
 	}
 }
 
+func TestRefusalOfAnOverloadedNodeStaysARefusal(t *testing.T) {
+	for range 20 {
+		runWithPool(t, func(t *testing.T, c *fakeCluster) {
+			c.withNodes(func(node *fakeNode) {
+				node.latency, node.isOverloaded, node.results = time.Second, true, []Result{refusal}
+			})
+			time.Sleep(maxProbeInterval)
+			result, _ := c.deliver()
+			require.Equal(t, codes.Unavailable, status.Code(result.Err))
+		})
+	}
+}
+
 func TestEndpointServesWhileLearnedAddressesAreUnreachable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newFakeCluster(t, "a1", "a2", "a3", "b1", "b2", "b3")
