@@ -18,8 +18,9 @@ unknown fields are searched as bytes. It collects edits and copies the request o
 | Any grouping for any part of a sequence | Rejected. A list of 100 small numbers has hundreds of parts with 13 to 19 digits, and a tenth pass the Luhn check. A whole sequence may have any grouping; a part needs groups of three or more. |
 | Try `%224111…` both with and without its escape | The first version. With 22 in front, Visa's test number is a valid Mastercard number, so the escape was masked too. The reading with the escape now has precedence. |
 | Check for a hexadecimal ID only around an ungrouped number | The first version. One of 200,000 random `traceparent` values lost digits: the span ID's last 11 and the flags `01`. |
+| Take letters on one side for a word, unless they complete a span ID | The first version. It changed the generator's 18-digit IDs in six of eight verified runs. Every hexadecimal word is now an ID. |
 
 ## What cannot be decided
 
-Two hexadecimal letters before a 14-digit number, or one before a 15-digit number, equal a span ID and are kept. The tracks of
+A number that touches only hexadecimal letters equals an ID and is kept, except after `cc` or `acc`. The tracks of
 a magnetic stripe are recognized by their `^` or their expiry date. Encoded text, such as Base64 or UTF-16, is not searched.

@@ -3,8 +3,7 @@ package mask
 import "bytes"
 
 const (
-	// spanIDLength and minLongIDLength are lengths of hexadecimal IDs. The latter is that of 96 bits.
-	spanIDLength    = 16
+	// From minLongIDLength on, which is 96 bits, a hexadecimal ID may be part of a longer word.
 	minLongIDLength = 24
 	uuidLayout      = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"
 	// minTrackSuffixLength is the length of the expiry date and the service code in a magnetic stripe's second track.
@@ -67,8 +66,8 @@ func isInsideUUID(text []byte, index int) bool {
 	return false
 }
 
-// isInsideHexID reports whether hexadecimal letters extend the group text[start:end] to an ID. A few letters on one
-// side are usually a word, as in "cc4111..." or "4111...exp", unless they complete a span ID.
+// isInsideHexID reports whether hexadecimal letters extend the group text[start:end] to an ID. The abbreviations "cc"
+// and "acc" before a number do not.
 func isInsideHexID(text []byte, start, end int) bool {
 	first, last := start, end
 	for first > 0 && start-first < minLongIDLength && isHexDigit(text[first-1]) && !followsEscape(text, first) {
@@ -83,9 +82,9 @@ func isInsideHexID(text []byte, start, end int) bool {
 	startsWord := first == 0 || !isLetter(text[first-1]) || followsEscape(text, first) ||
 		bytes.HasSuffix(text[:first], []byte("0x"))
 	endsWord := last == len(text) || !isLetter(text[last])
-	isEnclosed := first < start && last > end
-	isSpanID := last-first == spanIDLength && end-start < spanIDLength
-	return startsWord && endsWord && (isEnclosed || isSpanID)
+	prefix := text[first:start]
+	isBareNumber := len(prefix) == 0 || bytes.EqualFold(prefix, []byte("cc")) || bytes.EqualFold(prefix, []byte("acc"))
+	return startsWord && endsWord && last-first > minDigitCount && (!isBareNumber || last > end)
 }
 
 // escapeLayouts lists the escape sequences of URLs and string literals that can end in a hexadecimal digit. A layout

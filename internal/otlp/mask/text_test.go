@@ -43,16 +43,13 @@ func TestCardNumbersAreMaskedInEverySpellingAndContext(t *testing.T) {
 		"#", "card_#", "card#", "cc#", "cache:#_token", "PAN#", "#exp", "%3Fpan%3D#", "pan%253D#", "%22#%22", "%2522#%2522",
 		`\n#`, `pan\u003d#`, `\u0022#\u0022`, "%B#^DOE/J^2912", ";#=2912201?", "#D29122010000", "#D291220100000000F", "v1.#",
 		"cards.#.json", "#,#,#", "#_x_#x#", `0200\x1c#`, `\x02#`, `\f#`, `\u2028#`, "LIKE '%#%'", "1,#", "/cards/#/charge",
-		"10.0.0.1.#", "Declined.#", "#e", "\x00\xff#\xff", "Kartennummer \u00e4#\u00f6", "card%20#", "a%20b%20#%20c",
+		"10.0.0.1.#", "Declined.#", "ACC#", "\x00\xff#\xff", "Kartennummer \u00e4#\u00f6", "card%20#", "a%20b%20#%20c",
 	} {
 		for card, masked := range cardSpellings {
 			if masked == "" {
 				masked = replaceDigits(card)
 			}
 			text := strings.ReplaceAll(context, "#", card)
-			if len(text) == spanIDLength && strings.Trim(text, "0123456789abcdef") == "" && context != "#" {
-				continue // It equals a span ID.
-			}
 			assert.Equal(t, strings.ReplaceAll(context, "#", masked), maskText(text), "%q", text)
 		}
 	}
@@ -84,6 +81,7 @@ func TestOtherNumbersAreKept(t *testing.T) {
 		"4222222222222abc", "0xa378282246310005", "ab4111111111111111cd", "trace0af7c4111111111111111bd3e8f0a1c2",
 		"00-0af7c4111111111111111bd3e8f0a1c2-a378282246310005-01", "41111111-1111-1111-a111-111111111111",
 		"abcd4111-1111-1111-1111-a11111111111", "id=aaaaaaaa-bbbb-4ccc-4111-111111111111;",
+		"txn_22ce30569309025904", "ff4111111111111111", "4111111111111111dc",
 		"7 4 1 1 1 1 1 1 1 1 1 1 1 1 1 1 1 7 7 7", "42.222.222.222.22", "2027-01-10 09:15:00",
 	} {
 		assert.Nil(t, ReplaceCardNumbers([]byte(text)), text)
@@ -123,8 +121,9 @@ func TestRandomIDsAndFractionsAreKept(t *testing.T) {
 		id := fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
 		uuid := id[:8] + "-" + id[8:12] + "-" + id[12:16] + "-" + id[16:20] + "-" + id[20:]
 		texts := []string{id, uuid, fmt.Sprint(random.Float64() * 100)}
-		if strings.ContainsAny(id[:16], "abcdef") {
-			texts = append(texts, id[:16], "00-"+id+"-"+id[:16]+"-01")
+		shortID := id[:14+random.IntN(10)]
+		if strings.ContainsAny(strings.TrimPrefix(strings.TrimPrefix(shortID, "acc"), "cc"), "abcdef") {
+			texts = append(texts, "txn_"+shortID, "00-"+id+"-"+shortID+"-01")
 		}
 		for _, text := range texts {
 			require.Nil(t, ReplaceCardNumbers([]byte(text)), text)

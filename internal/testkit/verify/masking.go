@@ -3,7 +3,7 @@ package verify
 import "bytes"
 
 // equalsApartFromMasking reports whether stored is expected, except that asterisks may replace a number that passes for
-// a card number. The random IDs in generated attributes sometimes contain one, which an agent then masks.
+// a card number. A generated ID that happens to have no letter can be one, which an agent then masks.
 func equalsApartFromMasking(stored, expected []byte) bool {
 	if len(stored) != len(expected) || bytes.Equal(stored, expected) {
 		return len(stored) == len(expected)
@@ -16,7 +16,7 @@ func equalsApartFromMasking(stored, expected []byte) bool {
 		for index < len(stored) && stored[index] == '*' && expected[index] != '*' {
 			index++
 		}
-		if !mayBeCardNumber(expected[start:index]) {
+		if !mayBeCardNumber(expected[start:index]) || touchesHexLetter(expected[:start], expected[index:]) {
 			return false
 		}
 		index--
@@ -38,4 +38,12 @@ func mayBeCardNumber(text []byte) bool {
 		sum += value/10 + value%10
 	}
 	return len(text) >= 13 && len(text) <= 19 && sum%10 == 0
+}
+
+// touchesHexLetter reports whether the text around a number makes it part of a hexadecimal ID, which must stay
+// unchanged.
+func touchesHexLetter(before, after []byte) bool {
+	const letters = "abcdef"
+	hasLetterBefore := len(bytes.TrimRight(before, letters)) < len(before) && !bytes.HasSuffix(before, []byte("cc"))
+	return hasLetterBefore || len(bytes.TrimLeft(after, letters)) < len(after)
 }

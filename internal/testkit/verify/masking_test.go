@@ -1,0 +1,21 @@
+package verify
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestNumberInsideAHexadecimalIDMayNotBeMasked(t *testing.T) {
+	for _, test := range []struct {
+		stored, expected string
+		isEqual          bool
+	}{
+		{"txn_****************", "txn_4111111111111111", true},
+		{"txn_cc****************", "txn_cc4111111111111111", true},
+		{"txn_ce****************", "txn_ce4111111111111111", false},
+		{"txn_****************dc", "txn_4111111111111111dc", false},
+	} {
+		assert.Equal(t, test.isEqual, equalsApartFromMasking([]byte(test.stored), []byte(test.expected)), test.stored)
+	}
+}
