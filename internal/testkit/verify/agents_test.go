@@ -7,15 +7,15 @@ import (
 )
 
 func TestOnlyAWholeCardNumberMayBeMasked(t *testing.T) {
-	const expected = "txn_ff4111111111111111 4111111111111112"
+	const expected = "txn_cc4111111111111111 4111111111111112"
 	for stored, isEqual := range map[string]bool{
 		expected: true,
-		"txn_ff**************** 4111111111111112": true,
-		"txn_ff4111111111111111 ****************": false,
-		"txn_ff************1111 4111111111111112": false,
+		"txn_cc**************** 4111111111111112": true,
+		"txn_cc4111111111111111 ****************": false,
+		"txn_cc************1111 4111111111111112": false,
 		"txn_****************** 4111111111111112": false,
-		"txn_ff****************_4111111111111112": false,
-		"txn_ff****************":                  false,
+		"txn_cc****************_4111111111111112": false,
+		"txn_cc****************":                  false,
 	} {
 		require.Equal(t, isEqual, equalsApartFromMasking([]byte(stored), []byte(expected)), stored)
 	}
