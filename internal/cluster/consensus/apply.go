@@ -113,7 +113,8 @@ func executeEntries(machine StateMachine, batch *Batch, entries []*raftpb.Entry)
 		default:
 			continue
 		}
-		if needsFlush = true; err != nil {
+		needsFlush = true
+		if err != nil {
 			return results[:offset], fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
 	}
@@ -170,7 +171,8 @@ func (r *replica) applyOrDiscard(generation uint32, entries []*raftpb.Entry) ([]
 		return nil, errReplicaDiscarded
 	}
 	results, err := r.group.applyEntries(generation, entries)
-	if r.isDiscarded = errors.Is(err, errReplicaDiscarded); r.isDiscarded {
+	r.isDiscarded = errors.Is(err, errReplicaDiscarded)
+	if r.isDiscarded {
 		r.group.loadedGeneration.Store(nil) // The state machine's memory is ahead of its keys.
 		r.postEvent(func() { r.group.discardReplica(err) })
 	}

@@ -24,7 +24,8 @@ func (f *fixture) attachRows(leaderIndex, rowCount int) {
 	for index := range rowCount {
 		key, command := fmt.Sprintf("key%03d%d", len(f.expected), index%2), ""
 		value := strings.Repeat(key, rowSize/len(key))
-		if f.attachedRows[rowPrefix+key] = value; index%2 == 1 {
+		f.attachedRows[rowPrefix+key] = value
+		if index%2 == 1 {
 			f.expected[key], command = fmt.Sprint(xxh3.HashString(value)), key+"=other"
 		}
 		var rows consensus.AttachedRows

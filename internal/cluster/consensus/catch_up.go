@@ -88,7 +88,8 @@ func (r *replica) continueLogCopy(peer *peerState, recipientID, previousIndex ui
 	r.service.workers.Go(func() {
 		sentIndex, err := transfer.sendCopyMessage(r.service.lifetime)
 		r.postEvent(func() {
-			if delete(r.isCopyingTo, recipientID); err != nil {
+			delete(r.isCopyingTo, recipientID)
+			if err != nil {
 				r.logger.Debug("stopped copying the Raft log", "peer", peer.node, "error", err)
 			} else {
 				r.continueLogCopy(peer, recipientID, sentIndex)

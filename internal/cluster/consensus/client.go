@@ -92,7 +92,8 @@ func CallLeader[Request, Response any, Pointer LeaderResponse[Response]](
 			peer := transport.Peer{Address: address} // Whichever node leads the group may answer.
 			response, err := method.CallWithTimeout(ctx, attemptTimeout, client.transport, peer, request)
 			hint := ""
-			if lastError = err; err == nil {
+			lastError = err
+			if err == nil {
 				redirect := Pointer(response).getRedirect()
 				if !redirect.IsRedirect {
 					client.setRedirecting(address, false)

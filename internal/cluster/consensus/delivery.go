@@ -220,14 +220,16 @@ func (s *Service) sendDelivery(
 	request.To, request.Parts, request.ReadsWriteDelay = peer.node, parts, true
 	for {
 		// In this order, the token precedes the probes of any later epoch.
-		if request.FencingToken = peer.outgoingToken.Load(); request.fencingEpoch != s.fencingEpoch.Load() {
+		request.FencingToken = peer.outgoingToken.Load()
+		if request.fencingEpoch != s.fencingEpoch.Load() {
 			return nil, errMessageFenced
 		}
 		response, err := method.Call(ctx, s.config.Transport, transport.Peer{Node: peer.node, Address: address}, request)
 		if err != nil {
 			return nil, err
 		}
-		if s.space.recordReport(peer.node, response.Space); response.FencingToken == request.FencingToken {
+		s.space.recordReport(peer.node, response.Space)
+		if response.FencingToken == request.FencingToken {
 			return response, nil
 		}
 		peer.outgoingToken.Store(response.FencingToken)
@@ -262,7 +264,8 @@ func (s *Service) handleDelivery(ctx context.Context, request *delivery) (*deliv
 		}
 		for index, message := range messages {
 			if r := s.resolveRecipient(request.Envelopes[index].Group, request, message); r != nil {
-				if r.receiveMessage(message); isFromLeader(message) {
+				r.receiveMessage(message)
+				if isFromLeader(message) {
 					r.replicatedIndex = request.Envelopes[index].ReplicatedIndex
 				}
 			}

@@ -90,7 +90,8 @@ func (t *spaceTracker) hasMajority(status GroupStatus, isFit func(reportedSpace)
 			report = spaceReport{reportedSpace: t.getReportedSpace(), receivedAt: time.Now()}
 		}
 		if !replica.IsLearner {
-			if voterCount++; time.Since(report.receivedAt) < spaceReportLifetime && isFit(report.reportedSpace) {
+			voterCount++
+			if time.Since(report.receivedAt) < spaceReportLifetime && isFit(report.reportedSpace) {
 				fitCount++
 			}
 		}

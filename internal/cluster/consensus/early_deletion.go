@@ -37,7 +37,8 @@ func (l *leadership) sendEarlyDeletions() {
 	r, s, end := l.replica, l.replica.service, l.replica.group.deletedRowsEnd.Load()
 	for _, m := range r.group.record.Membership.Members {
 		state := &l.getFollower(m.ID).earlyDeletion
-		if state.delayTicks--; end == nil || m.ID == r.id || state.delayTicks > 0 ||
+		state.delayTicks--
+		if end == nil || m.ID == r.id || state.delayTicks > 0 ||
 			bytes.Equal(state.confirmedEnd, *end) || !s.space.isPeerExhausted(m.Node) {
 			continue
 		}

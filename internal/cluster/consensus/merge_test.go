@@ -226,7 +226,8 @@ func TestMergeFollowsTheQuarantineOfASnapshotsSender(t *testing.T) {
 				f.expected["key-large"] = makeRandomValue(3)
 				_, err := f.callLeader(f.client, "key-large", f.expected["key-large"], time.Minute)
 				require.NoError(t, err)
-				if sender.Crash(); test.hasUncommittedEntry {
+				sender.Crash()
+				if test.hasUncommittedEntry {
 					f.expected["key-last"] = "value"
 					_, err = f.callLeader(f.client, "key-last", "value", time.Second)
 					require.Error(t, err)

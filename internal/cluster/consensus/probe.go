@@ -53,7 +53,8 @@ type probeResponse struct {
 func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
 	return callEventLoop(ctx, s, func(reply func(*probeResponse, error)) {
 		peer := s.getPeer(request.From.Node)
-		if peer.address = request.FromAddress; peer.runID != request.From.RunID {
+		peer.address = request.FromAddress
+		if peer.runID != request.From.RunID {
 			peer.runID, peer.incomingToken = request.From.RunID, rand.Uint64()
 		}
 		group, err := s.getLoadedGroup(request.Group)
@@ -129,7 +130,8 @@ func (s *Service) probeGroup(
 				calls.Go(func() { s.sendProbe(ctx, address, request, responses) })
 			}
 		}
-		if addresses = nil; finishedCount == len(isProbed) || results.isProberLearner() {
+		addresses = nil
+		if finishedCount == len(isProbed) || results.isProberLearner() {
 			return results
 		}
 		select {
@@ -244,7 +246,8 @@ func (p probeResults) listMissingNodes(extraPeers []Peer) (nodes []model.NodeID)
 
 func (p probeResults) getHighestTerm() (term uint64) {
 	for _, response := range p {
-		if term = max(term, response.Record.Term); response.Quarantined != nil {
+		term = max(term, response.Record.Term)
+		if response.Quarantined != nil {
 			term = max(term, response.Quarantined.Record.Term)
 		}
 	}

@@ -125,7 +125,8 @@ func (l *leadership) updateFollowers() {
 			continue
 		}
 		// The transfer would repeat its chunk for chunkRetryTimeout, and hold a slot that the successor needs.
-		if delete(l.followers, id); state.cancelSnapshot != nil {
+		delete(l.followers, id)
+		if state.cancelSnapshot != nil {
 			state.cancelSnapshot()
 		}
 	}

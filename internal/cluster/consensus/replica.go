@@ -138,7 +138,8 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		// Raft applies this commit index unchecked, but it may rest on acknowledgements of an earlier
 		// process. A log that ends in the leader's term is a prefix of the leader's log.
-		if message.Commit = new(min(message.GetCommit(), last.Index)); last.Term != message.GetTerm() {
+		message.Commit = new(min(message.GetCommit(), last.Index))
+		if last.Term != message.GetTerm() {
 			message.Commit = nil
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -255,7 +256,8 @@ func (r *replica) routeAfterWrites(messages []*raftpb.Message) {
 func (r *replica) trackWrite(onDurable func()) func() {
 	r.pendingWriteCount++
 	return func() {
-		if r.pendingWriteCount--; r.isRunning() {
+		r.pendingWriteCount--
+		if r.isRunning() {
 			onDurable()
 		}
 	}

@@ -96,7 +96,8 @@ func (r *replica) startSnapshot(message *raftpb.Message) {
 			r.logger.Info("cannot send Raft snapshot", "peer", peer.node, "error", err)
 		}
 		r.postEvent(func() {
-			if recipient.isReceivingSnapshot = false; r.leadership == leader {
+			recipient.isReceivingSnapshot = false
+			if r.leadership == leader {
 				r.node.ReportSnapshot(message.GetTo(), status)
 			}
 		})
@@ -226,7 +227,8 @@ func (o *outgoingTransfer) sendDamagedRow(ctx context.Context, key, location []b
 func (o *outgoingTransfer) sendKeys(ctx context.Context, reader *Reader) error {
 	var chunk snapshotChunk
 	err := reader.Scan(nil, nil, func(key, value []byte) (bool, error) { return true, o.addRow(ctx, &chunk, key, value) })
-	if chunk.IsLast = true; err == nil {
+	chunk.IsLast = true
+	if err == nil {
 		_, err = o.sendChunk(ctx, chunk)
 	}
 	return err

@@ -95,7 +95,8 @@ func (r *replica) answerOffer(chunk *snapshotChunk, reply transferReply) {
 
 func (r *replica) tickIncomingSnapshot() {
 	if r.incoming.transferID != 0 {
-		if r.incoming.idleTicks++; r.incoming.idleTicks > snapshotIdleTicks {
+		r.incoming.idleTicks++
+		if r.incoming.idleTicks > snapshotIdleTicks {
 			r.discardIncomingSnapshot()
 		}
 	}

@@ -108,7 +108,8 @@ func (f *fixture) requireRepairOnEveryNode(pattern string, isBadSector bool) {
 			if path.Ext(file.Path) == ".parity" || path.Ext(file.Path) == ".mirror" {
 				continue
 			}
-			if damagedCount++; isBadSector {
+			damagedCount++
+			if isBadSector {
 				node.Machine.AddBadSector(file.Path, file.Size*3/4)
 			} else {
 				require.NoError(f.t, node.Machine.FlipBit(file.Path, file.Size*3/4), file)

@@ -67,7 +67,8 @@ func (r *replica) tickValidation() {
 	if r.node == nil || !r.hasReachedVoteFloor() {
 		interval = min(1+state.roundCount/probeBackoffRounds, maxValidationRetryTicks)
 	}
-	if state.idleTicks++; state.idleTicks >= interval {
+	state.idleTicks++
+	if state.idleTicks >= interval {
 		r.startProbes()
 	}
 }

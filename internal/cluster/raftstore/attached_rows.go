@@ -88,7 +88,8 @@ func (r *Reader) VisitAttachedRows(keys [][]byte, visit func(index int, value []
 		missing[index] = nil
 		if readError == nil {
 			var value []byte
-			if value, readError = values.ReadValue(location); errors.Is(readError, ErrRowUnreadable) {
+			value, readError = values.ReadValue(location)
+			if errors.Is(readError, ErrRowUnreadable) {
 				value, readError = r.recoverRow(r.ctx, keys[index], location, readError)
 			}
 			if readError == nil {

@@ -91,7 +91,8 @@ func (s *Store) searchFile(ctx context.Context, path string, row *RowDigest) (va
 		pebblefs.ReadSkippingBadSectors(file, window, start)
 		for end := 0; bytes.Contains(window[end:], header); {
 			end += bytes.Index(window[end:], header) + len(header)
-			if pebblefs.ReadSkippingBadSectors(file, value, start+int64(end)); row.IsValue(value) {
+			pebblefs.ReadSkippingBadSectors(file, value, start+int64(end))
+			if row.IsValue(value) {
 				return value, nil
 			}
 		}

@@ -33,7 +33,8 @@ func DescribeReplica(source pebble.Reader, group GroupID, record Record, directo
 		return nil
 	}
 	if applied, err := ReadAppliedPosition(source, group, record.Generation); err == nil {
-		if replica.Applied = applied; applied.Index < record.Truncated.Index {
+		replica.Applied = applied
+		if applied.Index < record.Truncated.Index {
 			replica.Applied = record.Truncated
 		}
 	}

@@ -68,7 +68,8 @@ func (s *Store) compactAll(ctx context.Context) (err error) {
 	}
 	start, size := []byte{0}, uint64(0)
 	for _, table := range levels[len(levels)-1] {
-		if size += table.Size; size < compactionSliceSize || bytes.Compare(start, table.Largest.UserKey) >= 0 {
+		size += table.Size
+		if size < compactionSliceSize || bytes.Compare(start, table.Largest.UserKey) >= 0 {
 			continue
 		}
 		if err := s.database.Compact(ctx, start, table.Largest.UserKey, false); err != nil {

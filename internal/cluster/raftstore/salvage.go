@@ -55,7 +55,8 @@ func (s *Store) salvageGroups(quarantine string) (dropped []GroupID, err error) 
 			if replica := DescribeReplica(source.database, group, record, quarantine); replica != nil {
 				quarantined[group] = replica
 			}
-			if dropped, recordValue = append(dropped, group), codec.Encode(record.GetEmptySuccessor()); !hasRows ||
+			dropped, recordValue = append(dropped, group), codec.Encode(record.GetEmptySuccessor())
+			if !hasRows ||
 				group == MetadataGroup {
 				continue
 			}
@@ -130,7 +131,8 @@ func (s *Store) copyGroupKeys(source *Store, group GroupID, tags ...byte) (isCop
 		prefix := MakeGroupKey(tag, group)
 		reader := Reader{source: source.database, prefix: prefix}
 		err = cmp.Or(err, reader.Scan(nil, nil, func(key, value []byte) (shouldContinue bool, err error) {
-			if batch.Set(append(prefix, key...), value); batch.writes.Len() >= salvageBatchSize {
+			batch.Set(append(prefix, key...), value)
+			if batch.writes.Len() >= salvageBatchSize {
 				err, batch = s.CommitBatch(batch, pebble.NoSync), &Batch{writes: s.database.NewBatch()}
 			}
 			return true, err

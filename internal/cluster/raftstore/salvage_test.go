@@ -184,7 +184,8 @@ func TestSalvageDescribesAReplicaWhoseOutdatedKeysAreDamaged(t *testing.T) {
 		for index := range 20 { // These separate the batch counters from the damaged block.
 			batch.Set([]byte{'e', byte(index)}, make([]byte, 1000))
 		}
-		if require.NoError(t, s.CommitBatch(batch, pebble.Sync)); record.Commit == 3 {
+		require.NoError(t, s.CommitBatch(batch, pebble.Sync))
+		if record.Commit == 3 {
 			break
 		}
 		require.NoError(t, s.compactAll(t.Context()))

@@ -122,7 +122,8 @@ func TestFailedSystemCallDoesNotQuarantineStore(t *testing.T) {
 		_, err := s.openExisting()
 		require.False(t, s.hasQuarantine, "read operation %d", failingIndex)
 		require.NoFileExists(t, s.getMarkerPath())
-		if hasFailed = isInjected.Load(); err == nil {
+		hasFailed = isInjected.Load()
+		if err == nil {
 			_ = s.Close()
 		}
 	}

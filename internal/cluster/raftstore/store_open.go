@@ -263,7 +263,8 @@ func (s *Store) openInMode(isReadOnly bool) error {
 		defer close(opened)
 		defer s.recoverWriteFailure(&err)
 		options := s.buildOptions(fatal)
-		if options.ReadOnly = isReadOnly; isReadOnly {
+		options.ReadOnly = isReadOnly
+		if isReadOnly {
 			options.FS = optionsFilter{options.FS}
 		}
 		options.Cache = pebble.NewCache(options.CacheSize)

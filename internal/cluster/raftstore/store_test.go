@@ -159,7 +159,8 @@ func TestRecordsMatchStoreThatIsDamagedWhileOpening(t *testing.T) {
 	machine.RestoreSnapshot(snapshot)
 	openCount := 0
 	s.replaceDisk(lockObserver{FS: machine.Start().Disk, onLock: func() {
-		if openCount++; openCount == 2 {
+		openCount++
+		if openCount == 2 {
 			assert.NoError(t, machine.FlipBit("/raft/pebble/wal/000002.log", 40))
 		}
 	}})

@@ -23,7 +23,8 @@ func SyncAndClose(file vfs.File, openError error) error {
 // ReadSkippingBadSectors fills destination from offset on, with zeros for the bytes that are unreadable or absent.
 func ReadSkippingBadSectors(file vfs.File, destination []byte, offset int64) {
 	size, err := file.ReadAt(destination, offset)
-	if clear(destination[size:]); host.IsMediaError(err) && len(destination) > SectorSize {
+	clear(destination[size:])
+	if host.IsMediaError(err) && len(destination) > SectorSize {
 		for sector := range slices.Chunk(destination, SectorSize) {
 			ReadSkippingBadSectors(file, sector, offset)
 			offset += SectorSize
