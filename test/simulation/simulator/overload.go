@@ -251,8 +251,8 @@ func (r *overloadRun) checkResult(kind clientKind) {
 		minMeanShare, minWholeShare = 0.7, 0.85
 	}
 	if result.MeanShare < minMeanShare || result.LowestShare < 0.5 || result.WholeShare < minWholeShare ||
-		result.NewCount > 0 || retriesEverySecond && result.LongestRefusal > 10*time.Second ||
-		result.RecoveryTime > 30*time.Second {
+		result.NewCount != overloadFlowCount || // The flood's own flows are new, and no torn trace is.
+		retriesEverySecond && result.LongestRefusal > 10*time.Second || result.RecoveryTime > 30*time.Second {
 		failRun("overload: %s clients see %s", kind.name, result)
 	}
 }
