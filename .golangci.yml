@@ -76,6 +76,13 @@ linters:
           allow:
             - flowdedup/internal/platform
             - flowdedup/internal/otlp
+        shape:
+          files: ["**/internal/shape/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - flowdedup/internal/platform
+            - flowdedup/internal/otlp
         cluster:
           files: ["**/internal/cluster/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -140,7 +147,7 @@ linters:
             - flowdedup/internal/stream
             - flowdedup/internal/assembly
             - flowdedup/internal/store
-            - flowdedup/internal/query/shape$
+            - flowdedup/internal/shape
         query:
           files: ["**/internal/query/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -152,6 +159,7 @@ linters:
             - flowdedup/internal/cluster
             - flowdedup/internal/assembly
             - flowdedup/internal/store
+            - flowdedup/internal/shape
             - flowdedup/internal/query
         node:
           files: ["**/internal/node/*.go", "!$test"]

@@ -9,7 +9,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // storingInput has the traces of some requests. Its slices are indexed by request.

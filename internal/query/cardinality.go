@@ -6,7 +6,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/query/api"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 

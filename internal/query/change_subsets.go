@@ -8,7 +8,7 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 

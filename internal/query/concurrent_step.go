@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // startStep starts a part of the request that depends on no other part, and needs about size bytes. step runs at once,

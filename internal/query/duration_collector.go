@@ -9,7 +9,7 @@ import (
 	"unsafe"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 

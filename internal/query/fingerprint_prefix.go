@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // prefixPattern matches an abbreviated fingerprint in lower case. Its first 8 digits determine the shard.

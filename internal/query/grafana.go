@@ -12,7 +12,7 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/jaeger"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 

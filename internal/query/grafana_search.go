@@ -18,7 +18,7 @@ import (
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/jaeger"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 

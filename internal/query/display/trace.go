@@ -10,7 +10,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 type spanRow struct {

@@ -7,7 +7,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // sharedIDKey is the tag that has the stored ID of a span whose ID was replaced.

@@ -9,7 +9,7 @@ import (
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/subset"
 )

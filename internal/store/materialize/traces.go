@@ -7,7 +7,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
 )

@@ -5,7 +5,7 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/subset"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/subset"
 )
 

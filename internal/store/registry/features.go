@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 var findFeaturesMethod = newReadMethod[scan, page[uint64]]("registry.FindFeatures")

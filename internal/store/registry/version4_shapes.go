@@ -6,7 +6,7 @@ import (
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // A shape from before format version 5 does not name the services that its truncation omits, and lacks an ignored leaf

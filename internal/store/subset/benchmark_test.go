@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // The benchmarks measure one shard's part of a cluster with retainedCount shapes, of which the last candidateCount are

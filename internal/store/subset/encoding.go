@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // Every shard receives every candidate, and CBOR's reflection would cost more than the search. So both lists are

@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 )
 
 // serviceMask selects the bits of a label's token that depend only on its service.

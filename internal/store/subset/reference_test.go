@@ -12,7 +12,7 @@ import (
 
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query/shape"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/subset"
 )
 

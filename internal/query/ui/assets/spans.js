@@ -67,7 +67,7 @@ function countEarlier(rows, time) {
 const getGroupKey = (row) => `${getRank(row)}${row.service}`;
 
 /**
- * Returns the possible parents of child among spans that share an ID, by the rule of internal/query/shape/parents.go.
+ * Returns the possible parents of child among spans that share an ID, by the rule of internal/shape/parents.go.
  * @param {Row} child
  * @param {Row[]} sharing In order of rank, service and start.
  * @param {Map<string, Row[]>} byRankAndService
