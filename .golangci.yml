@@ -68,7 +68,6 @@ linters:
           deny: &module [{pkg: flowdedup/, desc: see the import rules in .golangci.yml}]
           allow:
             - flowdedup/internal/platform
-            - flowdedup/internal/query/api$
         otlp:
           files: ["**/internal/otlp/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

@@ -27,6 +27,7 @@ import (
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/ingest/usage"
+	"flowdedup/internal/platform/httperror"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -113,7 +114,7 @@ func New(config Config) *Handler {
 		})
 	}
 	h.mux.HandleFunc("GET /api/v1/", func(writer http.ResponseWriter, request *http.Request) {
-		api.WriteError(writer, http.StatusNotFound, fmt.Sprintf("the API has no route for GET %.80q", request.URL.Path))
+		httperror.Write(writer, http.StatusNotFound, fmt.Sprintf("the API has no route for GET %.80q", request.URL.Path))
 	})
 	ui.RegisterRoutes(h.mux)
 	return h
@@ -191,7 +192,7 @@ func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, 
 				err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
 			}
 		}
-		api.WriteError(writer, code, err.Error())
+		httperror.Write(writer, code, err.Error())
 	}
 }
 

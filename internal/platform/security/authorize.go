@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/platform/credential"
-	"flowdedup/internal/query/api"
+	"flowdedup/internal/platform/httperror"
 )
 
 // denialError is the error of a request without right.
@@ -78,11 +78,11 @@ func (g *Guard) RequireRight(right credential.Right, next http.Handler) http.Han
 		case codes.OK:
 			next.ServeHTTP(writer, request)
 		case codes.PermissionDenied:
-			api.WriteError(writer, http.StatusForbidden, err.Error())
+			httperror.Write(writer, http.StatusForbidden, err.Error())
 		default:
 			writer.Header().Add("WWW-Authenticate", `Basic realm="flowdedup: enter a token as the password"`)
 			writer.Header().Add("WWW-Authenticate", `Bearer realm="flowdedup"`)
-			api.WriteError(writer, http.StatusUnauthorized, err.Error())
+			httperror.Write(writer, http.StatusUnauthorized, err.Error())
 		}
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"strings"
 
-	"flowdedup/internal/query/api"
+	"flowdedup/internal/platform/httperror"
 )
 
 // IsLoopback reports whether the host of address is "localhost" or a loopback IP address.
@@ -20,7 +20,7 @@ func IsLoopback(address string) bool {
 func RequireLocalHost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if name := getHostName(request.Host); name != "" && name != "localhost" && net.ParseIP(name) == nil {
-			api.WriteError(writer, http.StatusForbidden,
+			httperror.Write(writer, http.StatusForbidden,
 				"the Host header must be localhost or an IP address, unless the node has --credentials or --insecure")
 			return
 		}

@@ -6,13 +6,13 @@ package api
 
 import (
 	_ "embed"
-	"encoding/json"
 	"fmt"
 	"math"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"flowdedup/internal/platform/httperror"
 )
 
 // OpenAPI is the OpenAPI description of the API.
@@ -21,20 +21,7 @@ import (
 var OpenAPI string
 
 // Error is the body of every response whose status is not 200.
-type Error struct {
-	// StatusCode is the HTTP status of the response.
-	StatusCode int    `json:"-"`
-	Message    string `json:"error"`
-}
-
-func (e *Error) Error() string { return e.Message }
-
-// WriteError sends a response with statusCode whose body is an Error with message.
-func WriteError(writer http.ResponseWriter, statusCode int, message string) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(Error{Message: message}) // Encode fails only if the client has disconnected.
-}
+type Error = httperror.Error
 
 // Duration is a time.Duration that is encoded as a Go duration string.
 type Duration time.Duration
