@@ -29,8 +29,9 @@ Not built:
 - One index for the cluster on one node would send each candidate once, but needs 400 MB there, and a failover reads every shape.
 - Postings in the shards' segments need no memory, but multiply the writes for a new shape by its labels, and old data would need a backfill.
 
-Beyond its budget, the index covers the lowest fingerprints, and each search reads the rest at the cost of the first row. That keeps the answer exact and the memory
-bounded, but a cluster whose shapes far exceed the budget is slow to judge. Chunks in scratch files would fix that, since they are plain arrays.
+Beyond its budget, the oldest chunks go to a scratch file as plain arrays, and each search reads them. Only their lifetimes, 16 bytes a shape, stay in memory.
+The first version instead indexed the lowest fingerprints and decoded the other shapes for each search, which is the first row's cost. Three nodes of 384 MiB
+then stopped at 264,000 verdicts, and made none in the next 35 s. With the scratch files, the same load ends with all 421,551 verdicts and 49 MiB spilled, as soon as its last record is stored.
 
 ## Order and waiting
 
@@ -54,6 +55,7 @@ first seconds of a flow, if it opens between that flow's earliest trace and its 
 
 Three nodes and the generator shared four cores, with 16 shards, a bucket of 30 s and 400,000 spans/s for 25 s. They stored and judged 421,536 never-seen flows, of which 20,233 were subsets.
 The last record was stored 17.6 s after its bucket closed, the bucket was sealed after 18.9 s, and the verifier agreed with every verdict. The indexes took 89 MiB.
+With 64 shards on the same four cores, storing and judging ended 72 s after the start instead of 52 s.
 Indexing, searching and committing verdicts took about a fifth of a node's CPU time during that burst.
 
 24 processes with the Go SDK sent to five nodes, in all 20 combinations of a client that crashes (two services), overflows its queue or is healthy, and a node that is killed, stopped, paused,

@@ -90,8 +90,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
-		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor,
-		Metadata:         n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor, Disk: n.Host.Disk, ScratchDirectory: n.getPath("scratch"),
+		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())
 	n.startComponent("materializer", p.materializer.Run)
@@ -189,7 +189,8 @@ func (p *pipeline) recordRejection(rejection usage.Rejection) {
 
 func (p *pipeline) getDiskUsage() diskUsage {
 	streamBytes := p.streams.GetStatus().StoredBytes
-	usedBytes := streamBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes()
+	usedBytes := streamBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes() +
+		p.registry.GetScratchBytes()
 	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes}
 }
 

@@ -47,6 +47,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 			Registry:     service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 			FlushExport: p.flushExport, ShapeIndexBudget: p.shapeIndexBudget,
+			Disk: instance.Host.Disk, ScratchDirectory: "scratch",
 		})
 		f.services = append(f.services, materializer)
 		instance.Go(materializer.Run)

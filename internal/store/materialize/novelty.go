@@ -2,6 +2,7 @@ package materialize
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -21,8 +22,11 @@ const (
 
 // runShapeIndex divides Config.ShapeIndexBudget among the shards that this node leads.
 func (w *worker) runShapeIndex(ctx context.Context) error {
-	getBudget := func() int { return int(w.config.ShapeIndexBudget / int64(w.ledShardCount.Load())) }
-	return w.shard.RunShapeIndex(ctx, getBudget, w.config.Gate)
+	return w.shard.RunShapeIndex(ctx, registry.IndexConfig{
+		GetBudget: func() int { return int(w.config.ShapeIndexBudget / int64(w.ledShardCount.Load())) },
+		Disk:      w.config.Disk, Gate: w.config.Gate,
+		ScratchPath: w.config.Disk.PathJoin(w.config.ScratchDirectory, fmt.Sprint("shapes-", w.shardID)),
+	})
 }
 
 // runNovelty decides for the first record of each flow whether it is new or a subset, until an error occurs.

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -81,8 +82,11 @@ type Config struct {
 	MemoryBudget int64
 	// FilterBudget bounds the bytes in which the node remembers the traces that service limits have cut.
 	FilterBudget int64
-	// ShapeIndexBudget bounds the bytes of the shape indexes of the shards that this node leads.
+	// ShapeIndexBudget bounds the bytes of the shape indexes of the shards that this node leads. The rest of them is
+	// in ScratchDirectory on Disk.
 	ShapeIndexBudget int64
+	Disk             vfs.FS
+	ScratchDirectory string
 	// Transport may be nil if no service is limited.
 	Transport *transport.Transport
 	Process   model.Process

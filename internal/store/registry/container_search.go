@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -10,8 +9,8 @@ import (
 	"flowdedup/internal/store/subset"
 )
 
-// searchStepSize is the number of candidates after which a search checks its deadline.
-const searchStepSize = 256
+// firstStepSize is the number of candidates after which a search first checks its deadline.
+const firstStepSize = 512
 
 var findContainersMethod = newReadMethod[containerQuery, containerPage]("registry.FindContainers")
 
@@ -19,8 +18,6 @@ var findContainersMethod = newReadMethod[containerQuery, containerPage]("registr
 type containerQuery struct {
 	NewestStart model.Time
 	Candidates  subset.CandidateList `cbor:",omitempty"`
-	// From is empty to search the shape index, or the Next of the previous page.
-	From []byte `cbor:",omitempty"`
 }
 
 type containerPage struct {
@@ -28,7 +25,6 @@ type containerPage struct {
 	StoredTo model.Time
 	// Matches is for a prefix of the candidates.
 	Matches subset.MatchList `cbor:",omitempty"`
-	Next    []byte           `cbor:",omitempty"`
 }
 
 // WaitForRecords waits until shard has every record that opened at or before start. It returns the window start before
@@ -46,18 +42,13 @@ func (c *Client) FindContainers(
 	for index := range candidates {
 		query.NewestStart = max(query.NewestStart, candidates[index].Start)
 	}
-	matches := make([]subset.Match, len(candidates))
-	for finishedCount := 0; finishedCount < len(candidates); {
+	var matches []subset.Match
+	for len(query.Candidates) > 0 {
 		page, err := callShard(ctx, c, findContainersMethod, shard, query)
 		if err != nil {
 			return nil, err
 		}
-		subset.MergeMatches(matches[finishedCount:], page.Matches)
-		query.Candidates, query.From = query.Candidates[:len(page.Matches)], page.Next
-		if len(page.Next) == 0 {
-			finishedCount += len(page.Matches)
-			query.Candidates = candidates[finishedCount:]
-		}
+		matches, query.Candidates = append(matches, page.Matches...), query.Candidates[len(page.Matches):]
 	}
 	return matches, nil
 }
@@ -81,28 +72,39 @@ func (s *Shard) waitForIndex(ctx context.Context, start model.Time) (*indexVersi
 	}
 }
 
-// findContainers ends a page after a third of the caller's time, so that a slow search still makes progress.
 func (s *Shard) findContainers(ctx context.Context, query containerQuery) (containerPage, error) {
 	index, err := s.waitForIndex(ctx, query.NewestStart)
 	if err != nil {
 		return containerPage{}, err
 	}
+	page := containerPage{StoredTo: index.storedTo}
+	search := func() (err error) {
+		page.Matches, err = index.searchPrefix(ctx, query.Candidates)
+		return err
+	}
+	if index.spilledSize > 0 && len(query.Candidates) > 0 {
+		err = index.scratch.useFile(ctx, search)
+	} else {
+		err = search()
+	}
+	return page, err
+}
+
+// searchPrefix stops after a third of the caller's time, so that a slow search still makes progress. Its steps double,
+// because each reads the spilled chunks.
+func (v *indexVersion) searchPrefix(ctx context.Context, candidates []subset.Candidate) ([]subset.Match, error) {
 	deadline, hasDeadline := ctx.Deadline()
 	deadline = time.Now().Add(time.Until(deadline) / 3)
-	page, shapes := containerPage{StoredTo: index.storedTo, Next: index.uncovered}, index.shapes
-	if len(query.From) > 0 {
-		var containers []subset.Container
-		err = s.Read(func(snapshot *Snapshot) {
-			snapshot.setCaller(ctx)
-			containers, page.Next = snapshot.readContainers(query.From, s.view.GetState())
-		})
-		shapes = subset.Index{}.AddContainers(containers, 0, index.gate.YieldToRequests)
-	}
-	for candidates := range slices.Chunk(query.Candidates, searchStepSize) {
-		page.Matches = append(page.Matches, shapes.FindMatches(candidates, index.gate.YieldToRequests)...)
+	var matches []subset.Match
+	for stepSize := firstStepSize; len(candidates) > 0; stepSize *= 2 {
+		step, err := v.shapes.FindMatches(candidates[:min(stepSize, len(candidates))], v.gate.YieldToRequests)
+		if err != nil {
+			return nil, err
+		}
+		matches, candidates = append(matches, step...), candidates[len(step):]
 		if hasDeadline && time.Now().After(deadline) {
 			break
 		}
 	}
-	return page, err
+	return matches, nil
 }

@@ -45,9 +45,9 @@ func newCollector(service *Service) *collector {
 		func(s *ShardState) float64 { return s.Progress.Reported.Sub(s.Progress.Cursor).Seconds() })
 	addMetric(prometheus.GaugeValue, "shape_index_bytes", "Memory of the index in which subsets are searched.",
 		func(s *ShardState) float64 { return float64(service.shards[s.Progress.Shard].getIndexVersion().size) })
-	addMetric(prometheus.GaugeValue, "shape_index_full", "1 if the index lacks shapes, which each search reads from disk.",
+	addMetric(prometheus.GaugeValue, "shape_index_spilled_bytes", "Size of the rest of it, which each search reads.",
 		func(s *ShardState) float64 {
-			return float64(min(len(service.shards[s.Progress.Shard].getIndexVersion().uncovered), 1))
+			return float64(service.shards[s.Progress.Shard].getIndexVersion().spilledSize)
 		})
 	return c
 }

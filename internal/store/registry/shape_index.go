@@ -1,11 +1,14 @@
 package registry
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"fmt"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -14,8 +17,7 @@ import (
 )
 
 // A shard's leader has an index of the shard's shapes in memory. It loads the index from the flow table, and then adds
-// the batches of first records. If the shapes exceed its budget, the index covers the lowest fingerprints, and each
-// search reads the others from the disk.
+// the batches of first records. The chunks that exceed its budget go to a scratch file, which each search reads.
 
 const (
 	// A token takes at most 18 bytes of a chunk, and a container as much as containerWeight tokens. So a chunk has at most
@@ -27,14 +29,15 @@ const (
 
 // indexVersion is an immutable state of a shard's shape index.
 type indexVersion struct {
-	shapes subset.Index
-	// uncovered is the key of the flow table from which shapes lacks the flows, or nil.
-	uncovered key
+	shapes  subset.Index
+	scratch *scratchFile
 	// storedTo is the result of ShardState.getStoredTo, expiredBefore its ExpiredBefore and nextNumber its NextTaskNumber.
 	storedTo, expiredBefore model.Time
 	nextNumber              uint64
-	size                    int
-	gate                    *priority.Gate
+	// size and spilledSize are the bytes of shapes in memory and in scratch.
+	size        int
+	spilledSize int64
+	gate        *priority.Gate
 }
 
 // publishedIndex holds the newest indexVersion, or nil while this node has none.
@@ -68,6 +71,16 @@ func (s *ShardState) getStoredTo() model.Time {
 	return min(s.Progress.CompleteCursor, s.QueueHeads[IncompleteClaims], s.QueueHeads[LargeClaims])
 }
 
+// IndexConfig configures RunShapeIndex.
+type IndexConfig struct {
+	// GetBudget returns the bytes of memory that the index may take now.
+	GetBudget func() int
+	// ScratchPath is a file on Disk for the rest of the index.
+	Disk        vfs.FS
+	ScratchPath string
+	Gate        *priority.Gate
+}
+
 // indexer is the state of RunShapeIndex.
 type indexer struct {
 	indexVersion
@@ -78,52 +91,72 @@ type indexer struct {
 	pendingTokens int
 }
 
-// RunShapeIndex maintains the shard's shape index in getBudget() bytes, until an error occurs.
-func (s *Shard) RunShapeIndex(ctx context.Context, getBudget func() int, gate *priority.Gate) error {
+// RunShapeIndex maintains the shard's shape index, until an error occurs.
+func (s *Shard) RunShapeIndex(ctx context.Context, config IndexConfig) error {
 	err := s.WaitUntil(ctx, s.hasStoredVersion5Records)
 	for err == nil {
-		x := &indexer{indexVersion: indexVersion{gate: gate}, shard: s, getBudget: getBudget}
+		scratch := &scratchFile{disk: config.Disk, path: config.ScratchPath, lock: semaphore.NewWeighted(1)}
+		x := &indexer{indexVersion: indexVersion{gate: config.Gate, scratch: scratch}, shard: s, getBudget: config.GetBudget}
 		err = x.loadShapes(ctx)
 		if err == nil {
 			err = x.followShard(ctx)
 		}
 		s.shapeIndex.setVersion(nil)
+		err = errors.Join(err, scratch.deleteFile())
 	}
 	return err
 }
 
-// loadShapes fills up to three quarters of the budget, so that further shapes do not cause another load at once.
+// GetScratchBytes returns the size of the shape indexes' files.
+func (s *Service) GetScratchBytes() (size int64) {
+	for _, shard := range s.shards {
+		size += shard.getIndexVersion().spilledSize
+	}
+	return size
+}
+
 func (x *indexer) loadShapes(ctx context.Context) error {
 	err := x.shard.Read(func(snapshot *Snapshot) {
 		x.nextNumber, x.expiredBefore = snapshot.State.NextTaskNumber, snapshot.State.ExpiredBefore
 	})
-	for x.uncovered = newKey(flowTable); err == nil && x.uncovered != nil && x.size < x.getBudget()*3/4; {
+	for from := newKey(flowTable); err == nil && from != nil; {
 		var containers []subset.Container
 		err = x.shard.Read(func(snapshot *Snapshot) {
 			snapshot.reader.SetContext(ctx)
-			containers, x.uncovered = snapshot.readContainers(x.uncovered, x.shard.view.GetState())
+			containers, from = snapshot.readContainers(from, x.shard.view.GetState())
 		})
-		x.addContainers(containers)
+		if err == nil {
+			err = x.addContainers(ctx, containers)
+		}
 	}
-	x.flushContainers()
 	return err
 }
 
 func (x *indexer) getChunkLimit() int { return min(x.getBudget()/chunkBudgetDivisor, maxChunkTokens) }
 
-func (x *indexer) addContainers(containers []subset.Container) {
-	for _, container := range containers {
+func (x *indexer) addContainers(ctx context.Context, containers []subset.Container) (err error) {
+	for index := 0; index < len(containers) && err == nil; index++ {
 		x.gate.YieldToRequests()
-		x.pending, x.pendingTokens = append(x.pending, container), x.pendingTokens+container.CountTokens()+containerWeight
+		x.pending = append(x.pending, containers[index])
+		x.pendingTokens += containers[index].CountTokens() + containerWeight
 		if x.pendingTokens >= x.getChunkLimit() {
-			x.flushContainers()
+			err = x.flushContainers(ctx)
 		}
 	}
+	return err
 }
 
-func (x *indexer) flushContainers() {
+// flushContainers leaves a quarter of the budget for the chunks that are being built or read back.
+func (x *indexer) flushContainers(ctx context.Context) (err error) {
 	x.shapes = x.shapes.AddContainers(x.pending, x.getChunkLimit(), x.gate.YieldToRequests)
-	x.pending, x.pendingTokens, x.size = nil, 0, x.shapes.GetMemorySize()
+	if maxSize := x.getBudget() * 3 / 4; x.shapes.GetMemorySize() > maxSize {
+		err = x.scratch.useFile(ctx, func() (err error) {
+			x.shapes, err = x.shapes.SpillChunks(x.scratch, maxSize, x.getChunkLimit())
+			return err
+		})
+	}
+	x.pending, x.pendingTokens, x.size, x.spilledSize = nil, 0, x.shapes.GetMemorySize(), x.scratch.size.Load()
+	return err
 }
 
 // followShard publishes the index after each change. It returns nil when the index must be loaded again.
@@ -132,35 +165,35 @@ func (x *indexer) followShard(ctx context.Context) error {
 		return state.getStoredTo() > x.storedTo || state.ExpiredBefore > x.expiredBefore ||
 			state.UnjudgedFrom != 0 && state.NextTaskNumber > x.nextNumber
 	}
-	for loadedSize := x.size; ; {
-		if err := x.shard.Read(x.applyChanges); err != nil {
+	for !x.shapes.IsMostlyExpired() {
+		if x.scratch.hasFailed.Load() {
+			return fmt.Errorf("a read of %s has failed", x.scratch.path)
+		}
+		if err := x.shard.Read(func(snapshot *Snapshot) { x.applyChanges(ctx, snapshot) }); err != nil {
 			return err
 		}
 		x.shard.shapeIndex.setVersion(new(x.indexVersion))
 		if err := x.shard.WaitUntil(ctx, hasChanged); err != nil {
 			return err
 		}
-		budget := x.getBudget()
-		if x.size > max(budget, loadedSize) || x.uncovered != nil && x.size < budget/2 || x.shapes.IsMostlyExpired() {
-			return nil
-		}
 	}
+	return nil
 }
 
-func (x *indexer) applyChanges(snapshot *Snapshot) {
+func (x *indexer) applyChanges(ctx context.Context, snapshot *Snapshot) {
 	state := &snapshot.State
 	if state.ExpiredBefore > x.expiredBefore {
-		x.shapes = x.shapes.ExpireContainers(state.ExpiredBefore, snapshot.getLifetimes)
-	}
-	isUncovered := func(record RecordKey) bool {
-		return x.uncovered != nil && bytes.Compare(record.Fingerprint[:], x.uncovered[1:]) >= 0
+		snapshot.recordError(x.scratch.useFile(ctx, func() (err error) {
+			x.shapes, err = x.shapes.ExpireContainers(state.ExpiredBefore, snapshot.getLifetimes)
+			return err
+		}))
 	}
 	snapshot.scanFirstRecords(func(id BatchID, members *decoder) bool {
 		if id.Number >= x.nextNumber {
-			x.addContainers(snapshot.readFirstContainers(slices.DeleteFunc(listRecordKeys(members.readMembers()), isUncovered)))
+			snapshot.recordError(x.addContainers(ctx, snapshot.readFirstContainers(listRecordKeys(members.readMembers()))))
 		}
 		return true
 	})
-	x.flushContainers()
+	snapshot.recordError(x.flushContainers(ctx))
 	x.storedTo, x.expiredBefore, x.nextNumber = state.getStoredTo(), state.ExpiredBefore, state.NextTaskNumber
 }

@@ -3,11 +3,13 @@ package registry_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
@@ -42,10 +44,15 @@ func (f *fixture) storeShapes(start model.Time, flowCount int, interrupt func())
 }
 
 // startShapeIndex returns the function that stops the index.
-func (f *fixture) startShapeIndex(budget int) context.CancelFunc {
+func (f *fixture) startShapeIndex(budget int, disk vfs.FS) context.CancelFunc {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	leader := f.getLeader()
-	go func() { _ = leader.RunShapeIndex(ctx, func() int { return budget }, nil) }()
+	config := registry.IndexConfig{GetBudget: func() int { return budget }, Disk: disk, ScratchPath: "scratch/shapes"}
+	go func() {
+		for ctx.Err() == nil {
+			_ = leader.RunShapeIndex(ctx, config)
+		}
+	}()
 	return cancel
 }
 
@@ -62,23 +69,31 @@ func (f *fixture) requireContainers(start model.Time, flowCount int) {
 	}
 }
 
-func TestShapesBeyondTheBudgetOfTheIndexAreFound(t *testing.T) {
+func TestShapesBeyondTheBudgetOfTheIndexAreFoundAlsoAfterDamage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flowCount, budget = 8000, 500 << 10
 		f := startFixture(t)
-		defer f.startShapeIndex(budget)()
+		disk := vfs.NewMem()
+		defer f.startShapeIndex(budget, disk)()
 		f.storeShapes(origin, flowCount, func() {})
 		f.submitEmptyReport(origin + bucket)
 		time.Sleep(time.Second)
 		f.requireContainers(origin, flowCount)
-		require.InDelta(t, budget*7/8, f.getLeader().GetIndexSize(), budget/8)
+		require.Less(t, f.getLeader().GetIndexSize(), budget)
+
+		file, err := disk.OpenReadWrite("scratch/shapes", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt(make([]byte, 1000), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+		time.AfterFunc(time.Second, func() { f.submitEmptyReport(origin + 2*bucket) })
+		f.requireContainers(origin, flowCount)
 	})
 }
 
 func TestFlowThatExpiresDuringTheCommitOfItsNextRecordStaysInTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t)
-		defer f.startShapeIndex(1 << 20)()
+		defer f.startShapeIndex(1<<20, nil)()
 		f.storeShapes(origin, 3, func() {})
 		set, err := f.getLeader().WaitForCandidates(t.Context())
 		require.NoError(t, err)

@@ -134,7 +134,7 @@ func BenchmarkFindMatches(b *testing.B) {
 		for b.Loop() {
 			foundCount = 0
 			for candidates := range slices.Chunk(input.candidates, searchSize) {
-				matches := index.FindMatches(candidates, func() {})
+				matches, _ := index.FindMatches(candidates, func() {})
 				foundCount += len(slices.DeleteFunc(matches, func(match Match) bool { return !match.IsFound() }))
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"flowdedup/internal/platform/model"
 )
@@ -30,6 +29,8 @@ type chunk struct {
 	// truncated has the ascending ranks of the truncated containers.
 	truncated    []uint16
 	expiredCount int
+	// spilled is nil unless the arrays other than lifetimes are in a Store.
+	spilled *spilledArrays
 }
 
 // computeSignature returns a Bloom filter of 64 bits, which rejects most containers without a search of the postings.
@@ -134,7 +135,9 @@ func (c *chunk) appendContainers(containers []Container) []Container {
 
 // getMemorySize returns the bytes of c's arrays.
 func (c *chunk) getMemorySize() int {
-	const rankSize = int(unsafe.Sizeof(header{}) + unsafe.Sizeof(model.TimeRange{}) + wordSize)
-	return len(c.headers)*rankSize + len(c.tokens)*wordSize + 4*(len(c.offsets)+len(c.directory)) +
-		2*(len(c.postings)+len(c.truncated))
+	size := len(resizeArray(&c.lifetimes, -1))
+	for _, part := range c.listParts(nil) {
+		size += len(part)
+	}
+	return size
 }

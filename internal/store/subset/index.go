@@ -23,7 +23,7 @@ func (x Index) AddContainers(containers []Container, maxTokenCount int, yield fu
 	}
 	for len(chunks) > 0 {
 		last := chunks[len(chunks)-1]
-		if len(last.postings) > min(2*tokenCount, maxTokenCount-tokenCount) ||
+		if last.spilled != nil || len(last.postings) > min(2*tokenCount, maxTokenCount-tokenCount) ||
 			len(last.headers)+len(containers) > maxChunkLength {
 			break
 		}
@@ -41,18 +41,25 @@ func (x Index) AddContainers(containers []Container, maxTokenCount int, yield fu
 // have expired.
 func (x Index) ExpireContainers(
 	expiredBefore model.Time, getLifetimes func([]model.Fingerprint) []model.TimeRange,
-) Index {
-	chunks := slices.Clone(x.chunks)
+) (Index, error) {
+	chunks, buffer := slices.Clone(x.chunks), new(chunk)
 	for index, previous := range chunks {
 		var ranks []int
-		var fingerprints []model.Fingerprint
 		for rank, lifetime := range previous.lifetimes {
 			if lifetime.To <= expiredBefore {
-				ranks, fingerprints = append(ranks, rank), append(fingerprints, previous.headers[rank].fingerprint)
+				ranks = append(ranks, rank)
 			}
 		}
 		if len(ranks) == 0 {
 			continue
+		}
+		loaded, err := previous.loadArrays(buffer)
+		if err != nil {
+			return x, err
+		}
+		fingerprints := make([]model.Fingerprint, len(ranks))
+		for position, rank := range ranks {
+			fingerprints[position] = loaded.headers[rank].fingerprint
 		}
 		next := *previous
 		next.lifetimes, chunks[index] = slices.Clone(next.lifetimes), &next
@@ -65,10 +72,10 @@ func (x Index) ExpireContainers(
 			}
 		}
 	}
-	return Index{chunks: chunks}
+	return Index{chunks: chunks}, nil
 }
 
-// GetMemorySize returns the bytes of x.
+// GetMemorySize returns the bytes of x that are not spilled.
 func (x Index) GetMemorySize() (size int) {
 	for _, c := range x.chunks {
 		size += c.getMemorySize()
@@ -80,16 +87,20 @@ func (x Index) GetMemorySize() (size int) {
 func (x Index) IsMostlyExpired() bool {
 	excess := 0
 	for _, c := range x.chunks {
-		excess += 2*c.expiredCount - len(c.headers)
+		excess += 2*c.expiredCount - len(c.lifetimes)
 	}
 	return excess > 0
 }
 
 // FindMatches returns the best container of each of candidates.
-func (x Index) FindMatches(candidates []Candidate, yield func()) []Match {
+func (x Index) FindMatches(candidates []Candidate, yield func()) (_ []Match, err error) {
 	var search chunkSearch
-	matches := make([]Match, len(candidates))
-	for _, search.chunk = range x.chunks {
+	matches, buffer := make([]Match, len(candidates)), new(chunk)
+	for _, c := range x.chunks {
+		search.chunk, err = c.loadArrays(buffer)
+		if err != nil {
+			return nil, err
+		}
 		for index := range candidates {
 			if index%yieldInterval == 0 {
 				yield()
@@ -101,7 +112,7 @@ func (x Index) FindMatches(candidates []Candidate, yield func()) []Match {
 			}
 		}
 	}
-	return matches
+	return matches, nil
 }
 
 // yieldInterval is a number of candidates. Reading the clock costs as much as most searches of a chunk.

@@ -96,6 +96,22 @@ func generateRecords(t *testing.T, random *rand.Rand, rules *model.IdentityRules
 	return records
 }
 
+// memoryStore is a subset.Store.
+type memoryStore struct{ data []byte }
+
+func (s *memoryStore) WriteParts(parts [][]byte) (subset.Extent, error) {
+	extent := subset.Extent{Offset: int64(len(s.data))}
+	s.data = append(s.data, slices.Concat(parts...)...)
+	return extent, nil
+}
+
+func (s *memoryStore) ReadParts(extent subset.Extent, parts [][]byte) error {
+	for _, part := range parts {
+		extent.Offset += int64(copy(part, s.data[extent.Offset:]))
+	}
+	return nil
+}
+
 func TestIndexAgreesWithAScanOfAllShapes(t *testing.T) {
 	const shortLifetimeEnd, longLifetimeEnd = 100, 200
 	foundCount, newCount := 0, 0
@@ -106,11 +122,14 @@ func TestIndexAgreesWithAScanOfAllShapes(t *testing.T) {
 		var index subset.Index
 		for batch := range slices.Chunk(records, 1+random.IntN(20)) {
 			index = addRecords(index, shortLifetimeEnd, random.IntN(1000), batch...)
+			spilled, err := index.SpillChunks(new(memoryStore), int(seed%3)*20_000, 100)
+			require.NoError(t, err)
+			index = spilled
 		}
 		requireAgreement := func(retained []*record) {
 			for _, candidate := range records {
 				if candidate.isAnnounced() {
-					match := findMatch(index, candidate, rules)
+					match := findMatch(t, index, candidate, rules)
 					require.Equal(t, findByScan(retained, candidate, rules), match.Fingerprint, "seed %d", seed)
 					if match.IsFound() {
 						foundCount++
@@ -123,7 +142,7 @@ func TestIndexAgreesWithAScanOfAllShapes(t *testing.T) {
 		requireAgreement(records)
 
 		hasExpired := func(id model.Fingerprint) bool { return id[0]%2 == 0 }
-		index = index.ExpireContainers(shortLifetimeEnd, func(ids []model.Fingerprint) []model.TimeRange {
+		index, err := index.ExpireContainers(shortLifetimeEnd, func(ids []model.Fingerprint) []model.TimeRange {
 			lifetimes := make([]model.TimeRange, len(ids))
 			for position, id := range ids {
 				if !hasExpired(id) {
@@ -132,6 +151,7 @@ func TestIndexAgreesWithAScanOfAllShapes(t *testing.T) {
 			}
 			return lifetimes
 		})
+		require.NoError(t, err)
 		retained := slices.DeleteFunc(slices.Clone(records), func(r *record) bool { return hasExpired(r.Fingerprint) })
 		requireAgreement(retained)
 		index = addRecords(index, longLifetimeEnd, 1<<20, retained...)
@@ -158,7 +178,7 @@ func TestTornTraceOfAKnownFlowIsASubset(t *testing.T) {
 			}
 			torn := buildRecord(t, kept, rules)
 			if torn.isAnnounced() && torn.Fingerprint != whole.Fingerprint {
-				match := findMatch(index, torn, rules)
+				match := findMatch(t, index, torn, rules)
 				require.Equal(t, whole.Fingerprint, match.Fingerprint, "seed %d: %v of %v", seed, kept, spans)
 				checkedCount++
 			}
@@ -178,7 +198,9 @@ func TestListsSurviveTheirEncodings(t *testing.T) {
 	for _, r := range records {
 		expected.Candidates = append(expected.Candidates, subset.NewCandidate(r.Fingerprint, r.start, r.stored, false))
 	}
-	expected.Matches = addRecords(subset.Index{}, 100, 0, records...).FindMatches(expected.Candidates, skipYield)
+	matches, err := addRecords(subset.Index{}, 100, 0, records...).FindMatches(expected.Candidates, skipYield)
+	require.NoError(t, err)
+	expected.Matches = matches
 	require.NoError(t, codec.Decode(codec.Encode(expected), &actual))
 	require.Equal(t, expected, actual)
 

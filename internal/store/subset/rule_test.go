@@ -97,7 +97,7 @@ func TestRule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			index := addRecords(subset.Index{}, 1, 0, buildRecord(t, test.whole, test.rules))
-			require.Equal(t, test.isSubset, findMatch(index, buildRecord(t, test.part, test.rules), test.rules).IsFound())
+			require.Equal(t, test.isSubset, findMatch(t, index, buildRecord(t, test.part, test.rules), test.rules).IsFound())
 		})
 	}
 }
@@ -108,10 +108,11 @@ func TestShapeThatHasExpiredAndReturnedLosesItsOpeningTime(t *testing.T) {
 	whole.start, torn.start = 10, 150
 	index := addRecords(subset.Index{}, 100, 0, whole)
 	for firstSeen, isRetained := range map[model.Time]bool{0: true, 200: false} {
-		expired := index.ExpireContainers(100, func(ids []model.Fingerprint) []model.TimeRange {
+		expired, err := index.ExpireContainers(100, func(ids []model.Fingerprint) []model.TimeRange {
 			return slices.Repeat([]model.TimeRange{{From: firstSeen, To: 300}}, len(ids))
 		})
-		require.Equal(t, isRetained, findMatch(expired, torn, rules).IsFound())
+		require.NoError(t, err)
+		require.Equal(t, isRetained, findMatch(t, expired, torn, rules).IsFound())
 		require.Equal(t, isRetained, !expired.IsMostlyExpired())
 	}
 }

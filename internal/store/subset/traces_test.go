@@ -145,9 +145,11 @@ func addRecords(index subset.Index, end model.Time, maxTokenCount int, records .
 	return index.AddContainers(containers, maxTokenCount, skipYield)
 }
 
-func findMatch(index subset.Index, candidate *record, rules *model.IdentityRules) subset.Match {
+func findMatch(t *testing.T, index subset.Index, candidate *record, rules *model.IdentityRules) subset.Match {
 	candidates := []subset.Candidate{
 		subset.NewCandidate(candidate.Fingerprint, candidate.start, candidate.stored, rules.MaxSiblingCount > 0),
 	}
-	return index.FindMatches(candidates, skipYield)[0]
+	matches, err := index.FindMatches(candidates, skipYield)
+	require.NoError(t, err)
+	return matches[0]
 }
