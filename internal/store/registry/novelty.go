@@ -81,7 +81,7 @@ func packFirstRecords(records []*Record) (members []byte) {
 	return members
 }
 
-// firstRecords is a result of packFirstRecords, and the ShardState.ExpiredBefore at which the writer has read the flows.
+// firstRecords is a result of packFirstRecords, and the ShardState.ExpiredBefore at which the writer read the flows.
 type firstRecords struct {
 	_             struct{} `cbor:",toarray"`
 	Members       []byte
