@@ -20,6 +20,10 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
+	"flowdedup/internal/query/admin"
+	"flowdedup/internal/query/analysis"
+	"flowdedup/internal/query/jaeger"
+	"flowdedup/internal/query/records"
 )
 
 // Node is one process of a cluster member.
@@ -129,8 +133,13 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 
 	n.reads = readbudget.New(n.MemoryBudget/readMemoryDivisor, n.Metrics)
 	n.queries = query.New(query.Config{
-		Node: n.ID, Metadata: n.metadata, Transport: n.transport, Budget: n.reads, Gate: n.Gate,
-		GetDiskShortage: n.disk.getShortage, Logger: n.Logger, Metrics: n.Metrics,
+		Metadata: n.metadata, Budget: n.reads, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+	})
+	records.RegisterRoutes(n.queries)
+	analysis.RegisterRoutes(n.queries)
+	jaeger.RegisterRoutes(n.queries)
+	admin.RegisterRoutes(n.queries, admin.Config{
+		Node: n.ID, Metadata: n.metadata, Transport: n.transport, GetDiskShortage: n.disk.getShortage,
 	})
 	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
 	return nil

@@ -10,11 +10,11 @@ import (
 
 func TestTopListKeepsTheFirstItemsInBoundedMemory(t *testing.T) {
 	const itemCount = 100_000
-	list, memory := topList[int]{limit: 5, compare: cmp.Compare[int]}, new(requestMemory)
+	list, memory := TopList[int]{Limit: 5, Compare: cmp.Compare[int]}, new(RequestMemory)
 	for _, item := range rand.New(rand.NewPCG(1, 0)).Perm(itemCount) {
-		require.NoError(t, list.addItem(t.Context(), memory, item))
+		require.NoError(t, list.AddItem(t.Context(), memory, item))
 	}
-	require.Equal(t, []int{0, 1, 2, 3, 4}, list.listItems())
-	require.Equal(t, itemCount, list.count)
-	require.Less(t, memory.usedSize, int64(minReservationSize))
+	require.Equal(t, []int{0, 1, 2, 3, 4}, list.ListItems())
+	require.Equal(t, itemCount, list.Count)
+	require.Less(t, memory.usedSize, int64(MinReservationSize))
 }

@@ -12,116 +12,123 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxTime is later than every bucket.
-const maxTime = model.Time(math.MaxInt64 / 2)
+// MaxTime is later than every bucket.
+const MaxTime = model.Time(math.MaxInt64 / 2)
 
 // maxParameterTime is 9999-01-01. The end of its bucket can still be written in RFC 3339.
 const maxParameterTime = model.Time(253_370_764_800_000)
 
-// parameters parses the path and query parameters of a request. An empty parameter is absent.
-type parameters struct {
+// Parameters parses the path and query parameters of a request. An empty parameter is absent.
+type Parameters struct {
 	request *http.Request
-	query   url.Values
-	// err is a 400 error for the first invalid parameter.
-	err error
+	Query   url.Values
+	// Err is a 400 error for the first invalid parameter.
+	Err error
 }
 
-func newParameters(request *http.Request) *parameters {
+func newParameters(request *http.Request) *Parameters {
 	query, err := url.ParseQuery(request.URL.RawQuery)
-	p := &parameters{request: request, query: query}
+	p := &Parameters{request: request, Query: query}
 	if err != nil {
-		p.rejectRequest("the query string is malformed: %v", err)
+		p.RejectRequest("the query string is malformed: %v", err)
 	}
 	return p
 }
 
-func (p *parameters) rejectRequest(format string, arguments ...any) {
-	if p.err == nil {
-		p.err = newError(http.StatusBadRequest, format, arguments...)
+// RejectRequest sets Err, unless it is set.
+func (p *Parameters) RejectRequest(format string, arguments ...any) {
+	if p.Err == nil {
+		p.Err = NewError(http.StatusBadRequest, format, arguments...)
 	}
 }
 
-func (p *parameters) getText(name string) string {
+// GetText prefers a path parameter to a query parameter.
+func (p *Parameters) GetText(name string) string {
 	if value := p.request.PathValue(name); value != "" {
 		return value
 	}
-	return p.query.Get(name)
+	return p.Query.Get(name)
 }
 
-func parseParameter[Value any](
-	p *parameters, name string, fallback Value, expected string, parse func(string) (Value, error),
+// ParseParameter returns fallback if the parameter is absent or invalid. expected describes a valid value.
+func ParseParameter[Value any](
+	p *Parameters, name string, fallback Value, expected string, parse func(string) (Value, error),
 ) Value {
-	text := p.getText(name)
+	text := p.GetText(name)
 	if text == "" {
 		return fallback
 	}
 	value, err := parse(text)
 	if err != nil {
-		p.rejectRequest("%s %.80q is not %s", name, text, expected)
+		p.RejectRequest("%s %.80q is not %s", name, text, expected)
 		return fallback
 	}
 	return value
 }
 
-func (p *parameters) getCount(name string, fallback int) int {
-	return parseParameter(p, name, fallback, "a non-negative integer", func(text string) (int, error) {
+// GetCount parses a non-negative integer.
+func (p *Parameters) GetCount(name string, fallback int) int {
+	return ParseParameter(p, name, fallback, "a non-negative integer", func(text string) (int, error) {
 		count, err := strconv.ParseUint(text, 10, strconv.IntSize-2)
 		return int(count), err
 	})
 }
 
-// getLimit returns the parameter "limit" of a response that is held in memory.
-func (p *parameters) getLimit(fallback, maximum int) int {
-	limit := p.getCount("limit", fallback)
+// GetLimit returns the parameter "limit" of a response that is held in memory.
+func (p *Parameters) GetLimit(fallback, maximum int) int {
+	limit := p.GetCount("limit", fallback)
 	if limit < 1 || limit > maximum {
-		p.rejectRequest("limit %d is not between 1 and %d", limit, maximum)
+		p.RejectRequest("limit %d is not between 1 and %d", limit, maximum)
 	}
 	return limit
 }
 
-// getBool returns nil if the parameter is absent.
-func (p *parameters) getBool(name string) *bool {
-	return parseParameter(p, name, nil, "true or false", func(text string) (*bool, error) {
+// GetBool returns nil if the parameter is absent.
+func (p *Parameters) GetBool(name string) *bool {
+	return ParseParameter(p, name, nil, "true or false", func(text string) (*bool, error) {
 		value, err := strconv.ParseBool(text)
 		return &value, err
 	})
 }
 
-func (p *parameters) getFlag(name string) bool {
-	value := p.getBool(name)
+// GetFlag returns false if the parameter is absent.
+func (p *Parameters) GetFlag(name string) bool {
+	value := p.GetBool(name)
 	return value != nil && *value
 }
 
-func (p *parameters) getTime(name string, fallback model.Time) model.Time {
-	return parseParameter(p, name, fallback, "an RFC 3339 time", func(text string) (model.Time, error) {
+// GetTime parses an RFC 3339 time, and limits it to the years 1970 to 9999.
+func (p *Parameters) GetTime(name string, fallback model.Time) model.Time {
+	return ParseParameter(p, name, fallback, "an RFC 3339 time", func(text string) (model.Time, error) {
 		parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
 		return min(model.Time(max(parsed.UnixMilli(), 0)), maxParameterTime), err
 	})
 }
 
-// getBucketRange returns the buckets that overlap the range from prefix+"from" to prefix+"to".
-func (p *parameters) getBucketRange(prefix string, fallback model.TimeRange, settings model.Settings) model.TimeRange {
-	times := model.TimeRange{From: p.getTime(prefix+"from", fallback.From), To: p.getTime(prefix+"to", fallback.To)}
+// GetBucketRange returns the buckets that overlap the range from prefix+"from" to prefix+"to".
+func (p *Parameters) GetBucketRange(prefix string, fallback model.TimeRange, settings model.Settings) model.TimeRange {
+	times := model.TimeRange{From: p.GetTime(prefix+"from", fallback.From), To: p.GetTime(prefix+"to", fallback.To)}
 	if times.From > times.To {
-		p.rejectRequest("%sfrom %s is after %sto %s", prefix, times.From, prefix, times.To)
+		p.RejectRequest("%sfrom %s is after %sto %s", prefix, times.From, prefix, times.To)
 	}
-	return alignToBuckets(times, settings)
+	return AlignToBuckets(times, settings)
 }
 
-func alignToBuckets(times model.TimeRange, settings model.Settings) model.TimeRange {
+// AlignToBuckets extends times to whole buckets.
+func AlignToBuckets(times model.TimeRange, settings model.Settings) model.TimeRange {
 	return model.TimeRange{
 		From: times.From.Truncate(settings.Bucket), To: (times.To.Add(settings.Bucket) - 1).Truncate(settings.Bucket),
 	}
 }
 
-// readValue parses a parameter into destination and reports whether it is present.
-func (p *parameters) readValue(name string, destination encoding.TextUnmarshaler) bool {
-	text := p.getText(name)
+// ReadValue parses a parameter into destination and reports whether it is present.
+func (p *Parameters) ReadValue(name string, destination encoding.TextUnmarshaler) bool {
+	text := p.GetText(name)
 	if text == "" {
 		return false
 	}
 	if err := destination.UnmarshalText([]byte(text)); err != nil {
-		p.rejectRequest("%s: %v", name, err)
+		p.RejectRequest("%s: %v", name, err)
 	}
 	return true
 }

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	flushSize = 128 << 10
+	// FlushSize is the size at which the buffer is sent.
+	FlushSize = 128 << 10
 	// writeTimeout limits the time in which a client must accept one write of at most 2*flushSize bytes.
 	writeTimeout = time.Minute
 	// contendedWriteTimeout replaces it while another read waits for memory, which a stalled response would keep from it.
@@ -25,11 +26,11 @@ const (
 	maxClientLag  = readTimeout / 4
 )
 
-// responseStream buffers the body of a 200 response. Until hasStarted, an error can replace it.
-type responseStream struct {
+// ResponseStream buffers the body of a 200 response. Until hasStarted, an error can replace it.
+type ResponseStream struct {
 	// writer is nil in a stream that only collects a part of a response.
 	writer     http.ResponseWriter
-	buffer     []byte
+	Buffer     []byte
 	hasStarted bool
 	// readTimer, if set, has no effect while isWriting, so that a slow client does not cause readTimeout.
 	readTimer *time.Timer
@@ -42,40 +43,52 @@ type responseStream struct {
 	clientLag time.Duration
 }
 
-func newResponseStream(writer http.ResponseWriter, gate *priority.Gate, pool *readbudget.Pool) *responseStream {
+func newResponseStream(writer http.ResponseWriter, gate *priority.Gate, pool *readbudget.Pool) *ResponseStream {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	return &responseStream{writer: writer, gate: gate, pool: pool}
+	return &ResponseStream{writer: writer, gate: gate, pool: pool}
 }
 
-func (s *responseStream) setHeader(name, value string) { s.writer.Header().Set(name, value) }
+// NewPart returns a stream without a client, which collects a part of the response in buffer.
+func (s *ResponseStream) NewPart(buffer []byte) *ResponseStream {
+	return &ResponseStream{Buffer: buffer, gate: s.gate}
+}
 
-func (s *responseStream) appendText(text string) { s.buffer = append(s.buffer, text...) }
+// HasClient is false for a result of NewPart.
+func (s *ResponseStream) HasClient() bool { return s.writer != nil }
 
-func (s *responseStream) appendJSON(value any) error {
+// SetHeader has no effect once the response has started.
+func (s *ResponseStream) SetHeader(name, value string) { s.writer.Header().Set(name, value) }
+
+// AppendText appends text to the buffer.
+func (s *ResponseStream) AppendText(text string) { s.Buffer = append(s.Buffer, text...) }
+
+// AppendJSON appends the JSON encoding of value to the buffer.
+func (s *ResponseStream) AppendJSON(value any) error {
 	encoded, err := json.Marshal(value)
-	s.buffer = append(s.buffer, encoded...)
+	s.Buffer = append(s.Buffer, encoded...)
 	return err
 }
 
-// beginElement starts an element of the innermost open JSON array or object. It may flush the buffer.
-func (s *responseStream) beginElement() error {
-	if last := s.buffer[len(s.buffer)-1]; last != '[' && last != '{' {
-		s.appendText(",")
+// BeginElement starts an element of the innermost open JSON array or object. It may flush the buffer.
+func (s *ResponseStream) BeginElement() error {
+	if last := s.Buffer[len(s.Buffer)-1]; last != '[' && last != '{' {
+		s.AppendText(",")
 	}
-	return s.flushIfFull()
+	return s.FlushIfFull()
 }
 
-func (s *responseStream) flushIfFull() error {
-	if s.gate.YieldToRequests(); len(s.buffer) < flushSize || s.writer == nil {
+// FlushIfFull yields to ingest, and sends the buffer if it has FlushSize bytes.
+func (s *ResponseStream) FlushIfFull() error {
+	if s.gate.YieldToRequests(); len(s.Buffer) < FlushSize || s.writer == nil {
 		return nil
 	}
 	return s.flush()
 }
 
-// newFlusher returns the otlp.Flusher for an encoder that appends to the buffer. After a failed write, which it stores
+// NewFlusher returns the otlp.Flusher for an encoder that appends to the buffer. After a failed write, which it stores
 // in writeError, it discards the output.
-func (s *responseStream) newFlusher(writeError *error) otlp.Flusher {
+func (s *ResponseStream) NewFlusher(writeError *error) otlp.Flusher {
 	return func(output []byte) []byte {
 		if *writeError != nil {
 			return output[:0]
@@ -83,17 +96,17 @@ func (s *responseStream) newFlusher(writeError *error) otlp.Flusher {
 		if s.readTimer != nil {
 			s.readTimer.Reset(readTimeout)
 		}
-		s.buffer = output
-		*writeError = s.flushIfFull()
-		return s.buffer
+		s.Buffer = output
+		*writeError = s.FlushIfFull()
+		return s.Buffer
 	}
 }
 
-// writeBytes appends data, or sends it without a copy if it is large.
-func (s *responseStream) writeBytes(data []byte) error {
-	if len(data) < flushSize {
-		s.buffer = append(s.buffer, data...)
-		return s.flushIfFull()
+// WriteBytes appends data, or sends it without a copy if it is large.
+func (s *ResponseStream) WriteBytes(data []byte) error {
+	if len(data) < FlushSize {
+		s.Buffer = append(s.Buffer, data...)
+		return s.FlushIfFull()
 	}
 	if err := s.flush(); err != nil {
 		return err
@@ -101,15 +114,15 @@ func (s *responseStream) writeBytes(data []byte) error {
 	return s.sendBytes(data)
 }
 
-func (s *responseStream) flush() error {
-	data := s.buffer
-	if s.buffer = s.buffer[:0]; cap(data) > pageMemory {
-		s.buffer = nil // The reservation for a large span ends with its trace.
+func (s *ResponseStream) flush() error {
+	data := s.Buffer
+	if s.Buffer = s.Buffer[:0]; cap(data) > PageMemory {
+		s.Buffer = nil // The reservation for a large span ends with its trace.
 	}
 	return s.sendBytes(data)
 }
 
-func (s *responseStream) sendBytes(data []byte) error {
+func (s *ResponseStream) sendBytes(data []byte) error {
 	if s.readTimer != nil {
 		s.isWriting.Store(true)
 		defer s.isWriting.Store(false)
@@ -119,7 +132,7 @@ func (s *responseStream) sendBytes(data []byte) error {
 	controller := http.NewResponseController(s.writer)
 	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
 	s.hasStarted = true
-	for part := range slices.Chunk(data, 2*flushSize) {
+	for part := range slices.Chunk(data, 2*FlushSize) {
 		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if err := s.writePart(part, controller); err != nil {
 			return err
@@ -130,7 +143,7 @@ func (s *responseStream) sendBytes(data []byte) error {
 
 // writePart makes one write, which fails while another read waits for memory if it exceeds contendedWriteTimeout, or if
 // a slow client holds the pool's overdraft. Slow downloads can fill the capacity, so other reads depend on that.
-func (s *responseStream) writePart(part []byte, controller *http.ResponseController) error {
+func (s *ResponseStream) writePart(part []byte, controller *http.ResponseController) error {
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := context.WithCancel(context.Background())
 	finished := make(chan struct{})
@@ -150,4 +163,17 @@ func (s *responseStream) writePart(part []byte, controller *http.ResponseControl
 		<-finished // controller is invalid once the handler has returned.
 	}
 	return err
+}
+
+// EnsureNotNil returns a slice that is encoded as a JSON array even if elements is nil.
+func EnsureNotNil[Element any](elements []Element) []Element {
+	if elements == nil {
+		return []Element{}
+	}
+	return elements
+}
+
+// ConvertToSeconds rounds once, unlike Duration.Seconds, so that the result prints with few digits.
+func ConvertToSeconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Second)
 }

@@ -1,5 +1,8 @@
-// Package jaeger converts stored traces to the JSON model of Jaeger's HTTP query API, which Grafana's
-// Jaeger data source reads. It follows the OpenTelemetry mapping to non-OTLP formats, and is pure.
+// Package jaeger serves the routes of Jaeger's HTTP query API that Grafana's Jaeger data source reads.
+//
+// The grafana files have the routes. A search selects flows by their shapes, and then tests the spans of their
+// representatives and linked traces with a Matcher. Encoder converts stored traces to Jaeger's JSON model, following
+// the OpenTelemetry mapping to non-OTLP formats. Matcher and Encoder do no I/O.
 package jaeger
 
 // Response is the envelope of every route.

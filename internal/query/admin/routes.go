@@ -1,0 +1,69 @@
+// Package admin serves the routes that show and change the cluster: its status, settings, nodes and service limits.
+//
+// A command is validated here and committed by package metadata, and fails with 409 if its base version is outdated.
+// The status asks the metadata leader, or without one pings the members itself. The diagnosis files turn the result
+// into problems, each with a remedy. The status, cluster and declare-lost routes need neither a quorum nor a node that
+// has joined.
+package admin
+
+import (
+	"context"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query"
+)
+
+// Metadata is the part of metadata.Service that this package uses.
+type Metadata interface {
+	query.Metadata
+	GetLastKnownState() *metadata.State
+	GetClusterStatus(ctx context.Context) (*metadata.ClusterStatus, error)
+	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.BlockedGroup
+	SetLimits(ctx context.Context, limits model.Limits) error
+	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)
+	SetServiceLimit(ctx context.Context, change metadata.ServiceLimitChange) error
+	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
+	RemoveNode(ctx context.Context, node model.NodeID) error
+	CreateCluster(ctx context.Context) error
+	WaitUntilJoined(ctx context.Context) error
+	DeclareLost(ctx context.Context, nodes []model.NodeID) error
+}
+
+// Config holds the dependencies of the routes.
+type Config struct {
+	Node      model.NodeID
+	Metadata  Metadata
+	Transport *transport.Transport
+	// GetDiskShortage returns metadata.NodeStatus.DiskShortage of this node.
+	GetDiskShortage func() string
+}
+
+// server serves the status and the commands.
+type server struct {
+	config  Config
+	handler *query.Handler
+}
+
+// reader is the state of one request that needs the current cluster state.
+type reader struct{ query.Request }
+
+func newReader(request query.Request) *reader { return &reader{request} }
+
+// RegisterRoutes adds the routes of this package to handler.
+func RegisterRoutes(handler *query.Handler, config Config) {
+	pingMethod.Handle(config.Transport, func(context.Context, *transport.Empty) (*transport.Empty, error) {
+		return &transport.Empty{}, nil
+	})
+	s := &server{config: config, handler: handler}
+	handler.HandleRoute("GET /api/v1/status", s.serveStatus)
+	handler.HandleRoute("PATCH /api/v1/config", adaptCommand(s.changeConfig))
+	handler.HandleRoute("POST /api/v1/cluster", s.createCluster)
+	handler.HandleRoute("POST /api/v1/nodes/{action}", adaptCommand(s.changeNodes))
+	handler.HandleRoute("POST /api/v1/services/limit", adaptCommand(s.changeServiceLimit))
+	router := query.ReadRouter[reader]{Handler: handler, NewReader: newReader}
+	router.HandleJSON("GET /api/v1/config", (*reader).getConfig)
+	router.HandleJSON("GET /api/v1/services", (*reader).getServices)
+}

@@ -1,0 +1,79 @@
+package jaeger
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/records"
+	"flowdedup/internal/store/registry"
+)
+
+func (r *reader) streamJaegerTrace(ctx context.Context, output *query.ResponseStream) error {
+	// Jaeger's trace IDs may omit leading zeros.
+	var id model.TraceID
+	if err := id.UnmarshalText(fmt.Appendf(nil, "%032s", r.Parameters.GetText("trace_id"))); err != nil {
+		return query.NewError(http.StatusBadRequest, "%v", err)
+	}
+	// Grafana can send the range of its search, in which an ID with several windows may have a later one.
+	searched := model.TimeRange{
+		From: model.Time(r.Parameters.GetCount("start", 0) / microsecondsPerMillisecond),
+		To:   model.Time(r.Parameters.GetCount("end", 0)/microsecondsPerMillisecond) + 1,
+	}
+	if r.Parameters.Err != nil {
+		return r.Parameters.Err
+	}
+	member, trace, err := r.ReadTrace(ctx, id, searched, model.TimeRange{To: query.MaxTime})
+	if err != nil {
+		return err
+	}
+	output.AppendText(`{"data":[`)
+	err = r.writeJaegerTrace(ctx, output, member, trace)
+	output.AppendText(`],"total":1}`)
+	return err
+}
+
+// writeJaegerTrace writes a Trace. Its processes follow all its spans and can be as large, so the trace is
+// read again for them.
+func (r *reader) writeJaegerTrace(
+	ctx context.Context, output *query.ResponseStream, member registry.Member, trace otlp.StoredTrace,
+) error {
+	rewriterSize := 0
+	defer func() { r.FreeMemory(rewriterSize) }()
+	rewriter, err := NewIDRewriter(trace, records.MaxPartSize, func(size int) error {
+		r.Gate.YieldToRequests()
+		rewriterSize += size
+		return r.RetainMemory(ctx, size)
+	})
+	if err != nil {
+		return err
+	}
+	output.AppendText(`{"traceID":"` + member.Trace.ID.String() + `","spans":[`)
+	var writeError error
+	encoder := Encoder{
+		Rewriter: rewriter, ProcessTags: listRecordTags(member.Record), Flush: output.NewFlusher(&writeError),
+	}
+	writeParts := func(appendPart func(output, part []byte) []byte) error {
+		return trace.VisitParts(records.MaxPartSize, func(part []byte) error {
+			output.Buffer = appendPart(output.Buffer, part)
+			return writeError
+		})
+	}
+	if err := writeParts(encoder.AppendSpans); err != nil {
+		return err
+	}
+	output.AppendText(`],"processes":{`)
+	defer output.AppendText("}}")
+	return writeParts(encoder.AppendProcesses)
+}
+
+// listRecordTags returns the process tags by which a user finds record, which stores the trace.
+func listRecordTags(record registry.RecordKey) []otlp.Tag {
+	return []otlp.Tag{
+		{Key: api.FingerprintKey, Value: record.Fingerprint.String()}, {Key: api.BucketKey, Value: record.Bucket.String()},
+	}
+}

@@ -1,0 +1,226 @@
+package records
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/store/registry"
+)
+
+// MaxPartSize limits the part of a trace that is converted at a time. The result can be many times larger.
+const MaxPartSize = 256 << 10
+
+func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) error {
+	var id model.TraceID
+	r.Parameters.ReadValue("trace_id", &id)
+	starts := model.TimeRange{From: r.Parameters.GetTime("window_start", 0), To: query.MaxTime}
+	if starts.From == 0 && r.Parameters.GetText("fingerprint") != "" {
+		var err error
+		if starts.From, err = r.findMemberStart(ctx, id); err != nil {
+			return err
+		}
+	}
+	if starts.From != 0 {
+		starts.To = starts.From + 1
+	}
+	if r.Parameters.Err != nil {
+		return r.Parameters.Err
+	}
+	member, trace, err := r.ReadTrace(ctx, id, starts)
+	if err != nil {
+		return err
+	}
+	output.SetHeader("Flowdedup-Window-Start", member.Trace.Start.String())
+	output.AppendText(`{"resourceSpans":[`)
+	err = writeResourceSpans(ctx, output, trace)
+	output.AppendText("]}")
+	return err
+}
+
+// findMemberStart returns the start of the window that id means in the trace_ids of the record that the parameters
+// bucket and fingerprint identify.
+func (r *Reader) findMemberStart(ctx context.Context, id model.TraceID) (start model.Time, _ error) {
+	key := registry.RecordKey{Bucket: r.Parameters.GetTime("bucket", 0)}
+	if r.Parameters.ReadValue("fingerprint", &key.Fingerprint); r.Parameters.Err != nil {
+		return 0, r.Parameters.Err
+	}
+	records, err := r.Registry.GetRecords(ctx, []registry.RecordKey{key}, registry.WithMembers)
+	if err == nil && records[0] != nil {
+		err = r.Registry.VisitMembers(ctx, records[0], func(page []model.TraceKey) error {
+			r.RecordProgress()
+			if index := slices.IndexFunc(page, func(member model.TraceKey) bool { return member.ID == id }); index >= 0 {
+				start = page[index].Start
+				return query.ErrScanDone
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, query.ErrScanDone) {
+		return start, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	return 0, query.NewError(http.StatusNotFound, "no record with this bucket and fingerprint has trace %s", id)
+}
+
+// writeResourceSpans appends trace to the open array of output.
+func writeResourceSpans(ctx context.Context, output *query.ResponseStream, trace otlp.StoredTrace) error {
+	return trace.VisitStoredParts(MaxPartSize, func(part []byte) error {
+		if err := output.BeginElement(); err != nil {
+			return err
+		}
+		return appendPart(ctx, output, part, otlp.Flusher.AppendResourceSpansJSON)
+	})
+}
+
+// appendPart applies render, a JSON encoder of package otlp, to the buffer of output.
+func appendPart(
+	ctx context.Context, output *query.ResponseStream, part []byte,
+	render func(flush otlp.Flusher, output, data []byte) ([]byte, error),
+) (err error) {
+	size := min(len(part)+len(part)/8, 2*MaxPartSize)
+	if output.HasClient() {
+		var writeError error
+		output.Buffer, err = render(output.NewFlusher(&writeError), slices.Grow(output.Buffer, size), part)
+		return cmp.Or(err, writeError)
+	}
+	// The JSON of a large span can be seven times as large, and growing a buffer in steps would copy it several times.
+	if len(part) > MaxPartSize {
+		size = otlp.MeasureJSON(part) + query.FlushSize
+	}
+	return query.RunConversion(ctx, size-jsonExpansion*len(part), func() (err error) {
+		output.Buffer, err = render(nil, slices.Grow(output.Buffer, size), part)
+		return err
+	})
+}
+
+// HasMatchingPart reads trace until matches is true for a part.
+func HasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, error)) (bool, error) {
+	err := trace.VisitParts(MaxPartSize, func(part []byte) error {
+		isMatch, err := matches(part)
+		if isMatch {
+			return query.ErrScanDone
+		}
+		return err
+	})
+	if errors.Is(err, query.ErrScanDone) {
+		return true, nil
+	}
+	return false, err
+}
+
+// ReadTrace returns the earliest stored window of id that opened in the first of startRanges that has one.
+// Windows are separate traces, so they are never merged. As in the export, member names the trace's own record, or
+// else the group that it joined first.
+func (r *Reader) ReadTrace(
+	ctx context.Context, id model.TraceID, startRanges ...model.TimeRange,
+) (member registry.Member, trace otlp.StoredTrace, err error) {
+	memberships, err := r.FindTrace(ctx, id)
+	if err != nil {
+		return member, trace, err
+	}
+	slices.SortStableFunc(memberships, compareMemberships)
+	for _, starts := range startRanges {
+		for _, membership := range memberships {
+			if starts.Contains(membership.Member.Trace.Start) {
+				trace, err = r.openTrace(ctx, membership.Member)
+				return membership.Member, trace, err
+			}
+		}
+	}
+	return member, trace, query.NewError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
+}
+
+func compareMemberships(left, right registry.Membership) int {
+	getRank := func(membership registry.Membership) model.Time {
+		if membership.IsRepresentative {
+			return 0
+		}
+		return membership.StoredAt
+	}
+	return cmp.Or(cmp.Compare(left.Member.Trace.Start, right.Member.Trace.Start),
+		cmp.Compare(getRank(left), getRank(right)))
+}
+
+// openTrace returns the spans of member, and retains the memory for converting them.
+func (r *Reader) openTrace(ctx context.Context, member registry.Member) (otlp.StoredTrace, error) {
+	if err := r.RetainMemory(ctx, query.TracePageMemory); err != nil {
+		return otlp.StoredTrace{}, err
+	}
+	r.RecordProgress()
+	trace, err := r.Registry.GetTrace(ctx, member)
+	if trace.ReadAt == nil {
+		// Most traces are small, and the client may be slow.
+		r.FreeMemory(max(query.TracePageMemory-jsonExpansion*len(trace.Data)-query.MinReservationSize, 0))
+		r.TrimMemory()
+	}
+	return trace, err
+}
+
+const (
+	// maxDumpLineSize, with the line's end, is below the 1 MiB that the Collector reads by default.
+	maxDumpLineSize = 1<<20 - 2
+	// dumpPartSize is the usual protobuf size of a line. JSON is less than 16 times as large.
+	dumpPartSize = 128 << 10
+)
+
+// streamDump writes each trace of the selected records once, as OTLP JSON Lines. It holds the key of
+// every trace written. A further window of a trace ID is marked with its start.
+func (r *Reader) streamDump(ctx context.Context, output *query.ResponseStream) error {
+	isWritten, firstStarts := map[model.TraceKey]bool{}, map[model.TraceID]model.Time{}
+	return r.streamSelection(ctx, output, registry.WithTraces, func(record *registry.Record) error {
+		var members []model.TraceKey
+		err := r.Registry.VisitMembers(ctx, record, func(page []model.TraceKey) error {
+			members = append(members, page...)
+			return nil
+		})
+		isMissing := func(member model.TraceKey) bool { return !isWritten[member] }
+		if r.RecordProgress(); err != nil || !slices.ContainsFunc(members, isMissing) {
+			return err
+		}
+		return r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
+			member := members[0]
+			if members = members[1:]; isWritten[member] {
+				r.RecordProgress()
+				return nil
+			}
+			if err := r.RetainMemory(ctx, query.EntryMemory); err != nil {
+				return err
+			}
+			isWritten[member], firstStarts[member.ID] = true, cmp.Or(firstStarts[member.ID], member.Start)
+			if firstStarts[member.ID] == member.Start {
+				return writeDumpLines(ctx, output, trace)
+			}
+			return writeDumpLines(ctx, output, trace, otlp.Tag{Key: api.WindowStartKey, Value: member.Start.String()})
+		})
+	})
+}
+
+func writeDumpLines(
+	ctx context.Context, output *query.ResponseStream, trace otlp.StoredTrace, attributes ...otlp.Tag,
+) error {
+	writeLine := func(part []byte) error {
+		if err := appendPart(ctx, output, part, otlp.Flusher.AppendJSON); err != nil {
+			return err
+		}
+		output.AppendText("\n")
+		return output.FlushIfFull()
+	}
+	return trace.VisitParts(dumpPartSize, func(part []byte) error {
+		if len(attributes) > 0 {
+			part = otlp.SetResourceAttributes(part, attributes)
+		}
+		if len(part) <= dumpPartSize/2 {
+			return writeLine(part)
+		}
+		return otlp.DivideJSONPart(part, maxDumpLineSize, writeLine)
+	})
+}
