@@ -32,7 +32,8 @@ type RequestMemory struct {
 
 // RetainMemory waits until the request may use size more bytes.
 func (m *RequestMemory) RetainMemory(ctx context.Context, size int) error {
-	if m.usedSize += int64(size); m.usedSize <= m.reservedSize {
+	m.usedSize += int64(size)
+	if m.usedSize <= m.reservedSize {
 		return nil
 	}
 	addedSize := max(m.usedSize-m.reservedSize, MinReservationSize)
@@ -96,7 +97,8 @@ func (l *TopList[Item]) AddItem(ctx context.Context, memory *RequestMemory, item
 	if len(l.Items)-l.Limit >= max(l.Limit, minDiscardedCount) {
 		l.ListItems()
 	}
-	if l.Count++; l.isFull && l.Compare(item, l.Items[l.Limit-1]) > 0 {
+	l.Count++
+	if l.isFull && l.Compare(item, l.Items[l.Limit-1]) > 0 {
 		return nil
 	}
 	oldCapacity := cap(l.Items)

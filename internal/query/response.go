@@ -80,7 +80,8 @@ func (s *ResponseStream) BeginElement() error {
 
 // FlushIfFull yields to ingest, and sends the buffer if it has FlushSize bytes.
 func (s *ResponseStream) FlushIfFull() error {
-	if s.gate.YieldToRequests(); len(s.Buffer) < FlushSize || s.writer == nil {
+	s.gate.YieldToRequests()
+	if len(s.Buffer) < FlushSize || s.writer == nil {
 		return nil
 	}
 	return s.flush()
@@ -116,7 +117,8 @@ func (s *ResponseStream) WriteBytes(data []byte) error {
 
 func (s *ResponseStream) flush() error {
 	data := s.Buffer
-	if s.Buffer = s.Buffer[:0]; cap(data) > PageMemory {
+	s.Buffer = s.Buffer[:0]
+	if cap(data) > PageMemory {
 		s.Buffer = nil // The reservation for a large span ends with its trace.
 	}
 	return s.sendBytes(data)
@@ -159,7 +161,8 @@ func (s *ResponseStream) writePart(part []byte, controller *http.ResponseControl
 	})
 	_, err := s.writer.Write(part)
 	s.clientLag = min(max(s.clientLag+time.Since(startTime)-expectedDuration, 0), maxClientLag)
-	if cancel(); !timer.Stop() {
+	cancel()
+	if !timer.Stop() {
 		<-finished // controller is invalid once the handler has returned.
 	}
 	return err

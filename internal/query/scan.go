@@ -82,7 +82,8 @@ func ScanShards[Item any](
 		for len(outputs) < min(finishedCount+concurrency, shardCount) {
 			shard, pages := model.Shard(len(outputs)), output
 			sources.Go(func() { sendPages(ctx, shard, source, pages, ended) })
-			if outputs = append(outputs, pages); mode != UnorderedScan {
+			outputs = append(outputs, pages)
+			if mode != UnorderedScan {
 				output = make(chan shardPage[Item])
 			}
 		}
@@ -93,7 +94,8 @@ func ScanShards[Item any](
 				return err
 			}
 		}
-		if r.RecordProgress(); page.err != nil {
+		r.RecordProgress()
+		if page.err != nil {
 			return page.err
 		} else if page.isLast {
 			finishedCount++

@@ -36,7 +36,8 @@ func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
 	b.rules = *rules
 	return b.describer.VisitSpans(data, rules, func(span *otlp.SpanDescription) {
 		b.size += shortenStrings(span, false)
-		if b.spans = append(b.spans, *span); b.size > 2*maxSampleSize {
+		b.spans = append(b.spans, *span)
+		if b.size > 2*maxSampleSize {
 			b.trimSpans()
 		}
 	})
@@ -53,7 +54,8 @@ func shortenStrings(span *otlp.SpanDescription, needsCopy bool) int {
 		}
 		size += stringOverhead + len(*text)
 	}
-	if span.Name = ""; needsCopy {
+	span.Name = ""
+	if needsCopy {
 		span.Tags = slices.Clone(span.Tags)
 	}
 	shortenString(&span.Service)

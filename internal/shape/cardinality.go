@@ -198,7 +198,8 @@ func (a *CardinalityAnalysis) findTemplates(service, name string, hash uint64) [
 		a.byteCount += 2 * hashSize
 	}
 	addTemplate(tokenTemplateCause, suggestTokenRule(service, name))
-	if addTemplate(broadTemplateCause, broadSyntax.suggestRule(service, name)); templates == nil {
+	addTemplate(broadTemplateCause, broadSyntax.suggestRule(service, name))
+	if templates == nil {
 		a.plainNames[nameHash] = true
 		return nil
 	}

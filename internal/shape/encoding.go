@@ -71,7 +71,8 @@ func (o omittedServices) appendEncoding(output []byte) []byte {
 }
 
 func (s *Shape) appendHeader(output []byte, version byte) []byte {
-	if output = binary.AppendUvarint(append(output, version), uint64(s.SpanCount)); version == plainVersion {
+	output = binary.AppendUvarint(append(output, version), uint64(s.SpanCount))
+	if version == plainVersion {
 		return output
 	}
 	output = binary.AppendUvarint(output, uint64(s.IgnoredCount))

@@ -81,7 +81,8 @@ func (s *FeatureSearch) AddPart(part *Shape) {
 	features := s.finder.findFeatures(part)
 	for index, node := range part.Nodes {
 		s.addFeature(features.labels[index])
-		if s.addFeature(features.calls[index]); node.Parent < 0 {
+		s.addFeature(features.calls[index])
+		if node.Parent < 0 {
 			s.addFeature(hashPartRoot(features.labels[index]))
 		}
 	}

@@ -151,7 +151,8 @@ func (n *Novelty) getKey() uint64 {
 // listCandidates returns the possible causes of flow, or none if they depend on a known flow that came in parts.
 func (a *NoveltyAnalysis) listCandidates(flow *Shape) (candidates []Novelty) {
 	features := a.finder.findFeatures(flow)
-	if candidates = a.listLabelCandidates(flow, features); len(candidates) > 0 {
+	candidates = a.listLabelCandidates(flow, features)
+	if len(candidates) > 0 {
 		return candidates
 	}
 	isPartRoot := func(index int) bool { return a.isKnown[hashPartRoot(features.labels[index])] }

@@ -135,7 +135,8 @@ func ListParents(spans []otlp.SpanDescription) []int {
 	}
 	parents := make([]int, len(spans))
 	for position, index := range order {
-		if parents[index] = findParent(sorted, position); parents[index] >= 0 {
+		parents[index] = findParent(sorted, position)
+		if parents[index] >= 0 {
 			parents[index] = order[parents[index]]
 		}
 	}

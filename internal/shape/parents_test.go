@@ -29,7 +29,8 @@ func TestParentsOfSharedSpanIDsDoNotDependOnTheOrder(t *testing.T) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(spans), func(a, b int) { spans[a], spans[b] = spans[b], spans[a] })
 		parents := map[string]any{}
 		for index, parent := range ListParents(spans) {
-			if parents[spans[index].Name] = parent; parent >= 0 {
+			parents[spans[index].Name] = parent
+			if parent >= 0 {
 				parents[spans[index].Name] = spans[parent].Name
 			}
 		}

@@ -45,7 +45,8 @@ func (h *Hasher) hashForest(s *Shape, labelHashes []uint64, maxSiblingCount int)
 			continue
 		}
 		if key := (siblingKey{node.Parent, hash}); maxSiblingCount > 0 && h.childCounts[node.Parent] > maxSiblingCount {
-			if h.equalCounts[key]++; h.equalCounts[key] > maxSiblingCount {
+			h.equalCounts[key]++
+			if h.equalCounts[key] > maxSiblingCount {
 				continue
 			}
 		}

@@ -60,7 +60,8 @@ func (a *CardinalityAnalysis) addRepeatedOperations(flow *Shape) {
 			a.repeated[label.hashOperation()] = operation
 			a.byteCount += 2*entrySize + len(label.Service) + len(label.Name)
 		}
-		if operation.MaxCount = max(operation.MaxCount, count); operation.lastFlow != a.flowCount {
+		operation.MaxCount = max(operation.MaxCount, count)
+		if operation.lastFlow != a.flowCount {
 			operation.FlowCount, operation.lastFlow = operation.FlowCount+1, a.flowCount
 		}
 	}

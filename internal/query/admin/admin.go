@@ -179,7 +179,8 @@ func convertChange(change *api.ConfigChange) (limits model.Limits, identity meta
 	if thresholds != nil {
 		identity.DurationThresholds = &thresholds
 	}
-	if identity.MaxSiblingCount = change.MaxSiblingCount; change.MaxSiblingCount != nil && *change.MaxSiblingCount < 0 {
+	identity.MaxSiblingCount = change.MaxSiblingCount
+	if change.MaxSiblingCount != nil && *change.MaxSiblingCount < 0 {
 		err = fmt.Errorf("max_sibling_count is %d, but must be positive, or 0 for no limit", *change.MaxSiblingCount)
 	}
 	limits = model.Limits{

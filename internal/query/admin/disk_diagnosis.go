@@ -29,7 +29,8 @@ func areAllDisksFull(cluster *metadata.ClusterStatus) bool {
 		if node.Member.IsDown {
 			continue
 		}
-		if hasShortage = node.Status.DiskShortage != ""; !hasShortage {
+		hasShortage = node.Status.DiskShortage != ""
+		if !hasShortage {
 			break
 		}
 	}

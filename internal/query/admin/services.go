@@ -45,7 +45,8 @@ func describeService(counts usage.Counts, limit *quota.Limit) api.Service {
 		service.Remedy, service.LimitedSince = limit.GetRemedy(), limit.Since.UTC()
 	}
 	if limit != nil {
-		if service.Mode = string(limit.Mode); limit.Mode == quota.Fixed {
+		service.Mode = string(limit.Mode)
+		if limit.Mode == quota.Fixed {
 			service.SpansPerSecond = &limit.SpansPerSecond
 		}
 	}

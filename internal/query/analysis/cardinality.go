@@ -28,7 +28,8 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 		if !record.IsAnnounced() {
 			return nil
 		}
-		if report.IsSampled = analysis.GetSize() > maxAnalysisSize; report.IsSampled {
+		report.IsSampled = analysis.GetSize() > maxAnalysisSize
+		if report.IsSampled {
 			return query.ErrScanDone
 		}
 		flow, err := r.Decoder.Decode(record.Shape)

@@ -125,7 +125,8 @@ func (r *reader) addNewFlows(
 	completedSize := 0
 	err = r.VisitKeys(ctx, listNewestKeys(flows), registry.HeaderOnly, func(record *registry.Record) error {
 		current := flows[0]
-		if flows = flows[1:]; totalSize-completedSize > maxNoveltySize {
+		flows = flows[1:]
+		if totalSize-completedSize > maxNoveltySize {
 			return query.ErrScanDone
 		}
 		flow, err := new(shape.Decoder).Decode(record.Shape)
@@ -137,12 +138,14 @@ func (r *reader) addNewFlows(
 			if completedSize > maxNoveltySize {
 				return nil
 			}
-			if flow, err = r.readCompletedShape(ctx, record.Key, flow); flow == nil || err != nil {
+			flow, err = r.readCompletedShape(ctx, record.Key, flow)
+			if flow == nil || err != nil {
 				return err
 			}
 			size = flow.GetLabelSize()
 		}
-		if size += analysis.AddNewFlow(flow); isTruncated {
+		size += analysis.AddNewFlow(flow)
+		if isTruncated {
 			completedSize += size
 		}
 		analysed, totalSize = append(analysed, current), totalSize+size
@@ -180,7 +183,8 @@ func (r *reader) countTraces(
 		}
 		for index, record := range newest {
 			flow := &flows[index]
-			if flow.Newest.Bucket = flow.Newest.Bucket.Add(-r.State.Settings.Bucket); record != nil {
+			flow.Newest.Bucket = flow.Newest.Bucket.Add(-r.State.Settings.Bucket)
+			if record != nil {
 				counts[flow.Newest.Fingerprint] += record.Counts.TraceCount
 				flow.BucketCount--
 			}

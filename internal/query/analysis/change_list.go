@@ -56,7 +56,8 @@ func (l *changeList) addFlow(ctx context.Context, flow flowChange) error {
 	if l.labels.IsEmpty() || flow.shape != nil {
 		return l.addMatch(ctx, flow.Presence, flow.shape)
 	}
-	if l.unfiltered = append(l.unfiltered, flow.Presence); len(l.unfiltered) < records.LookupBatchSize {
+	l.unfiltered = append(l.unfiltered, flow.Presence)
+	if len(l.unfiltered) < records.LookupBatchSize {
 		return nil
 	}
 	return l.applyFilter(ctx)

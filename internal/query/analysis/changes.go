@@ -74,7 +74,8 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 	if err != nil {
 		return nil, err
 	}
-	if changes.Causes, err = r.findCauses(ctx, added, current, baseline); err != nil {
+	changes.Causes, err = r.findCauses(ctx, added, current, baseline)
+	if err != nil {
 		return nil, err
 	}
 	return changes, finishShifts()

@@ -36,15 +36,18 @@ func (r *reader) getDifference(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	difference, previous := &api.Difference{}, &shape.Shape{}
-	if difference.Flow, err = r.DescribeRecord(ctx, target.Record); err != nil {
+	difference.Flow, err = r.DescribeRecord(ctx, target.Record)
+	if err != nil {
 		return nil, err
 	}
 	if nearest.Record != nil {
 		difference.Nearest = new(api.Flow)
-		if *difference.Nearest, err = r.DescribeRecord(ctx, nearest.Record); err != nil {
+		*difference.Nearest, err = r.DescribeRecord(ctx, nearest.Record)
+		if err != nil {
 			return nil, err
 		}
-		if previous, err = r.Decoder.Decode(nearest.Record.Shape); err != nil {
+		previous, err = r.Decoder.Decode(nearest.Record.Shape)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -39,7 +39,8 @@ func iterateProcesses(part message, addedTags []otlp.Tag) iter.Seq[*storedProces
 	return func(yield func(*storedProcess) bool) {
 		for container := range part.iterateMessages(resourceSpansField) {
 			process := storedProcess{container: container, resource: container.getField(headerField).data, addedTags: addedTags}
-			if process.serviceName, process.serviceIndex = findServiceName(process.resource); !yield(&process) {
+			process.serviceName, process.serviceIndex = findServiceName(process.resource)
+			if !yield(&process) {
 				return
 			}
 		}
@@ -81,7 +82,8 @@ func (p *storedProcess) iterateSpans(yield func(*storedSpan) bool) {
 			clear(span.fields[:])
 			for rest := span.message; len(rest) > 0; {
 				var next field
-				if next, rest = rest.readField(); int(next.number) < len(span.fields) {
+				next, rest = rest.readField()
+				if int(next.number) < len(span.fields) {
 					span.fields[next.number] = next
 				}
 			}

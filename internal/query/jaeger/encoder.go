@@ -121,7 +121,8 @@ func (e *Encoder) writeTag(tag storedTag, count *int) {
 	e.writeString(`{"key":`, newString(tag.key))
 	e.writeText(`,"type":"`)
 	e.writeText(typeName)
-	if e.writeText(`","value":`); isString {
+	e.writeText(`","value":`)
+	if isString {
 		e.writeString("", tag.value)
 	} else {
 		e.output = tag.value.appendJSON(e.output, e.Flush)
@@ -131,7 +132,8 @@ func (e *Encoder) writeTag(tag storedTag, count *int) {
 
 // beginElement starts the next element of an array or object that has count elements, and increments count.
 func (e *Encoder) beginElement(count *int) {
-	if e.output = e.Flush.FlushIfLarge(e.output); *count > 0 {
+	e.output = e.Flush.FlushIfLarge(e.output)
+	if *count > 0 {
 		e.writeText(",")
 	}
 	*count++
@@ -150,7 +152,8 @@ func (e *Encoder) writeID(prefix string, id []byte) {
 
 func (e *Encoder) writeString(prefix string, content value) {
 	e.writeText(prefix)
-	if e.writeText(`"`); content.number == stringField {
+	e.writeText(`"`)
+	if content.number == stringField {
 		e.output = e.Flush.AppendEscaped(e.output, content.data)
 	} else {
 		content.visitText(func(chunk []byte) { e.output = e.Flush.AppendEscaped(e.Flush(e.output), chunk) })

@@ -76,7 +76,8 @@ func (r *reader) newTraceSearch(output *query.ResponseStream) *traceSearch {
 	tags := map[string]string{}
 	for _, tag := range p.Query["tag"] {
 		key, value, hasValue := strings.Cut(tag, ":")
-		if tags[key] = value; !hasValue {
+		tags[key] = value
+		if !hasValue {
 			p.RejectRequest("tag %.80q is not key:value", tag)
 		}
 	}
@@ -221,7 +222,8 @@ func (s *traceSearch) searchRecords(ctx context.Context, keys []registry.RecordK
 	for len(keys) > 0 {
 		size := 0
 		for size < min(len(keys), 2*s.getBatchSize()) && s.searchedCount+size-s.unlikelyCount < maxSearchedRecords {
-			if size++; s.isUnlikely[keys[size-1].Fingerprint] {
+			size++
+			if s.isUnlikely[keys[size-1].Fingerprint] {
 				s.unlikelyCount++
 			}
 		}

@@ -61,7 +61,8 @@ func (m *Matcher) IterateMatches(part []byte) iter.Seq2[int, bool] {
 				if !m.MatchesDuration(span.getDuration()) {
 					continue
 				}
-				if clear(spanKeys); !hasAllTags() {
+				clear(spanKeys)
+				if !hasAllTags() {
 					span.visitTags(edit, matchSpanTag)
 					for event := range span.iterateMessages(eventField) {
 						visitEventTags(event, matchSpanTag)

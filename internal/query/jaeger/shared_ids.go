@@ -62,7 +62,8 @@ func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(si
 	var spans []otlp.SpanDescription
 	position, services := -1, map[string]string{}
 	err = visitSpans(func(span *otlp.SpanDescription) int {
-		if position++; !isShared(span.ID) && !isShared(span.ParentID) {
+		position++
+		if !isShared(span.ID) && !isShared(span.ParentID) {
 			return 0
 		}
 		keptSize := editMemory
@@ -91,7 +92,8 @@ func (r *IDRewriter) assignIDs(spans []otlp.SpanDescription, usedIDs []uint64) {
 			replacementCount++
 			id = model.MixBits(replacementCount)
 		}
-		if isTaken[id] = true; id != span.ID {
+		isTaken[id] = true
+		if id != span.ID {
 			r.edits[index].id = id
 		}
 	}

@@ -54,7 +54,8 @@ func (v value) visitText(visit func(chunk []byte)) {
 func (v value) hasText(text string) bool {
 	isEqual := true
 	v.visitText(func(chunk []byte) {
-		if isEqual = isEqual && len(chunk) <= len(text) && text[:len(chunk)] == string(chunk); isEqual {
+		isEqual = isEqual && len(chunk) <= len(text) && text[:len(chunk)] == string(chunk)
+		if isEqual {
 			text = text[len(chunk):]
 		}
 	})
@@ -72,7 +73,8 @@ func (v value) matchesText(text string) bool {
 
 // appendJSON appends what json.Marshal returns for the Go value of v. flush is not nil.
 func (v value) appendJSON(output []byte, flush otlp.Flusher) []byte {
-	switch output = flush.FlushIfLarge(output); v.number {
+	output = flush.FlushIfLarge(output)
+	switch v.number {
 	case boolField:
 		return strconv.AppendBool(output, v.integer != 0)
 	case intField:
@@ -112,13 +114,15 @@ func appendMap(output []byte, list message, flush otlp.Flusher) []byte {
 	for rest := list; len(rest) > 0; {
 		var entry field
 		offset := uint32(len(list) - len(rest))
-		if entry, rest = rest.readField(); entry.number == elementField {
+		entry, rest = rest.readField()
+		if entry.number == elementField {
 			offsets = append(offsets, offset)
 		}
 	}
 	getEntry := func(offset uint32) message { return list[offset:].getField(elementField).data }
 	compareKeys := func(left, right uint32) int {
-		if comparisonCount++; comparisonCount%comparisonsPerFlush == 0 {
+		comparisonCount++
+		if comparisonCount%comparisonsPerFlush == 0 {
 			output = flush(output)
 		}
 		return bytes.Compare(getEntry(left).getField(keyField).data, getEntry(right).getField(keyField).data)

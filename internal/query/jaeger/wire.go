@@ -50,7 +50,8 @@ func (m message) readField() (result field, rest message) {
 	if size < 0 {
 		return field{}, nil
 	}
-	switch m, result.number = m[size:], number; wireType {
+	m, result.number = m[size:], number
+	switch wireType {
 	case protowire.BytesType:
 		result.data, size = protowire.ConsumeBytes(m)
 	case protowire.VarintType:
@@ -69,7 +70,8 @@ func (m message) readField() (result field, rest message) {
 // getField returns a singular field, or the zero value if m lacks it.
 func (m message) getField(number protowire.Number) (result field) {
 	for len(m) > 0 {
-		if result, m = m.readField(); result.number == number {
+		result, m = m.readField()
+		if result.number == number {
 			return result
 		}
 	}
@@ -81,7 +83,8 @@ func (m message) iterateMessages(number protowire.Number) iter.Seq[message] {
 	return func(yield func(message) bool) {
 		for rest := m; len(rest) > 0; {
 			var next field
-			if next, rest = rest.readField(); next.number == number && !yield(next.data) {
+			next, rest = rest.readField()
+			if next.number == number && !yield(next.data) {
 				return
 			}
 		}

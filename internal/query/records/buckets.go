@@ -196,7 +196,8 @@ func (r *Reader) VisitBuckets(ctx context.Context, starts model.TimeRange, visit
 	for start := max(starts.From, retained.From); start < listEnd; start = r.getNextListedBucket(summary, start) {
 		if start >= page.To {
 			page = model.TimeRange{From: start, To: min(r.skipGap(start.Add(maxUnreservedCount*length)), starts.To)}
-			if summary, err = r.ReadSummary(ctx, page); err != nil {
+			summary, err = r.ReadSummary(ctx, page)
+			if err != nil {
 				return err
 			}
 		}

@@ -29,7 +29,8 @@ type windowEvidence struct {
 
 func (r *Reader) getExplanation(ctx context.Context) (any, error) {
 	var id model.TraceID
-	if r.Parameters.ReadValue("trace_id", &id); r.Parameters.Err != nil {
+	r.Parameters.ReadValue("trace_id", &id)
+	if r.Parameters.Err != nil {
 		return nil, r.Parameters.Err
 	}
 	state, err := r.fetchTraceState(ctx, id)
@@ -140,7 +141,8 @@ func (r *Reader) explainWindow(
 	for index := 0; index < len(keys) && !window.HasLateSpans && evidence.assembled.Start == 0; index++ {
 		var err error
 		member := registry.Member{Record: keys[index], Trace: trace}
-		if window.HasLateSpans, err = r.Registry.HasLateMark(ctx, member); err != nil {
+		window.HasLateSpans, err = r.Registry.HasLateMark(ctx, member)
+		if err != nil {
 			return window, err
 		}
 	}
@@ -153,7 +155,8 @@ func (r *Reader) explainWindow(
 		}
 	}
 	records, err := r.DescribeKeys(ctx, keys)
-	switch window.Records = records; {
+	window.Records = records
+	switch {
 	case len(records) == 0 && evidence.assembled.IsOpen:
 		window.Status = api.TraceOpen
 		window.Summary = fmt.Sprintf("The trace is open until %s.", trace.Start.Add(settings.Window))

@@ -91,7 +91,8 @@ func ScanSelectedShapes[Item any](
 			for index := range page {
 				r.Gate.YieldToRequests()
 				decoded, err := decoder.Decode(page[index].Shape)
-				if decodeError = err; err != nil || !yield(&page[index], decoded) {
+				decodeError = err
+				if err != nil || !yield(&page[index], decoded) {
 					return
 				}
 			}

@@ -79,7 +79,8 @@ func (r *Reader) getFlowHistory(ctx context.Context) (any, error) {
 		if !summary.IsSealed(r.State.Settings.GetBucket(key.Bucket)) {
 			unsealed = slices.Insert(unsealed, 0, key.Bucket.UTC())
 		}
-		if keys = append(keys, key); len(keys) == limit {
+		keys = append(keys, key)
+		if len(keys) == limit {
 			break
 		}
 	}

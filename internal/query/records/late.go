@@ -27,7 +27,8 @@ func (c lateCounts) addCount(count model.LateCount) {
 // addLateCount is lateCounts.addCount within the read budget.
 func (r *Reader) addLateCount(ctx context.Context, counts lateCounts, count *model.LateCount) error {
 	isNew := counts[count.Service] == nil
-	if counts.addCount(*count); !isNew {
+	counts.addCount(*count)
+	if !isNew {
 		return nil
 	}
 	return r.RetainMemory(ctx, getLateCountMemory(count))
@@ -53,7 +54,8 @@ func (r *Reader) streamLateReport(ctx context.Context, output *query.ResponseStr
 	if err != nil {
 		return err
 	}
-	if starts = r.ClampToRetained(starts, summary); r.Parameters.Err != nil {
+	starts = r.ClampToRetained(starts, summary)
+	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
 	from := max(starts.From, r.GetRetainedRange(summary).From)

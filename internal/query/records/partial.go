@@ -45,7 +45,8 @@ func (r *Reader) findByMark(
 		var uncertain []registry.RecordKey
 		hasMatch[index], uncertain = classify(&flows[index])
 		for position := 0; position < len(uncertain) && !hasMatch[index]; position++ {
-			if keys, indexes = append(keys, uncertain[position]), append(indexes, index); len(keys) == LookupBatchSize {
+			keys, indexes = append(keys, uncertain[position]), append(indexes, index)
+			if len(keys) == LookupBatchSize {
 				if err := readKeys(); err != nil {
 					return nil, err
 				}

@@ -85,7 +85,8 @@ func (w *groupWriter) writeTraces(ctx context.Context) error {
 	defer w.output.AppendText("]}")
 	index, skippedIndexes := -1, w.furtherIndexes
 	return w.Registry.VisitTraces(ctx, w.record, func(trace otlp.StoredTrace) error {
-		if index++; len(skippedIndexes) > 0 && skippedIndexes[0] == index {
+		index++
+		if len(skippedIndexes) > 0 && skippedIndexes[0] == index {
 			skippedIndexes = skippedIndexes[1:]
 			w.RecordProgress()
 			return nil

@@ -40,7 +40,8 @@ func (r *recordRenderer) addRecord(ctx context.Context, record *registry.Record)
 		}
 		return r.writeRecord(ctx, r.output, record, registry.WithTraces)
 	}
-	if r.pending, r.pendingSize = append(r.pending, record), r.pendingSize+size; r.pendingSize < renderBatchSize {
+	r.pending, r.pendingSize = append(r.pending, record), r.pendingSize+size
+	if r.pendingSize < renderBatchSize {
 		return nil
 	}
 	return r.flushRecords(ctx, maxRenderBatches-1)

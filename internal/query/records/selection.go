@@ -177,7 +177,8 @@ func (r *Reader) visitUnsortedPage(
 	}
 	position := -s.offset
 	return r.scanMatches(ctx, recordQuery, s, func(record *registry.Record) error {
-		if position++; position <= 0 {
+		position++
+		if position <= 0 {
 			return nil
 		}
 		if err := visit(record); err != nil || position < s.limit {

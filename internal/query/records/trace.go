@@ -23,7 +23,8 @@ func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) 
 	starts := model.TimeRange{From: r.Parameters.GetTime("window_start", 0), To: query.MaxTime}
 	if starts.From == 0 && r.Parameters.GetText("fingerprint") != "" {
 		var err error
-		if starts.From, err = r.findMemberStart(ctx, id); err != nil {
+		starts.From, err = r.findMemberStart(ctx, id)
+		if err != nil {
 			return err
 		}
 	}
@@ -48,7 +49,8 @@ func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) 
 // bucket and fingerprint identify.
 func (r *Reader) findMemberStart(ctx context.Context, id model.TraceID) (start model.Time, _ error) {
 	key := registry.RecordKey{Bucket: r.Parameters.GetTime("bucket", 0)}
-	if r.Parameters.ReadValue("fingerprint", &key.Fingerprint); r.Parameters.Err != nil {
+	r.Parameters.ReadValue("fingerprint", &key.Fingerprint)
+	if r.Parameters.Err != nil {
 		return 0, r.Parameters.Err
 	}
 	records, err := r.Registry.GetRecords(ctx, []registry.RecordKey{key}, registry.WithMembers)
@@ -183,12 +185,14 @@ func (r *Reader) streamDump(ctx context.Context, output *query.ResponseStream) e
 			return nil
 		})
 		isMissing := func(member model.TraceKey) bool { return !isWritten[member] }
-		if r.RecordProgress(); err != nil || !slices.ContainsFunc(members, isMissing) {
+		r.RecordProgress()
+		if err != nil || !slices.ContainsFunc(members, isMissing) {
 			return err
 		}
 		return r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
 			member := members[0]
-			if members = members[1:]; isWritten[member] {
+			members = members[1:]
+			if isWritten[member] {
 				r.RecordProgress()
 				return nil
 			}

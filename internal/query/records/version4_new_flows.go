@@ -39,7 +39,8 @@ func (r *Reader) isNewWithoutStoredMark(ctx context.Context, record *registry.Re
 	case !record.IsComplete && record.FirstSeen < since && r.mayHaveSetFirstWhole(record):
 		// If record has set its flow's FirstWhole, no other record is new. A header with NoMark lacks that field.
 		flow, err := r.Registry.GetFlow(ctx, record.Key.Fingerprint)
-		if r.RecordProgress(); err != nil {
+		r.RecordProgress()
+		if err != nil {
 			return false, err
 		}
 		if flow != nil && flow.FirstWhole >= since && flow.FirstWhole <= record.Key.Bucket {
@@ -76,12 +77,14 @@ func (r *Reader) hasNoUnmarkedRecordBefore(
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	set := cmp.Or(cache.shards[key], new(newFlowSet))
-	if cache.shards[key] = set; set.fingerprints != nil {
+	cache.shards[key] = set
+	if set.fingerprints != nil {
 		return set.fingerprints[fingerprint], nil
 	}
 	found := map[model.Fingerprint]bool{}
 	addFlows := func(flows []registry.Flow) error { return r.addFirstUnmarked(ctx, found, flows, key) }
-	if set.lookupCount++; set.lookupCount > maxSingleLookups {
+	set.lookupCount++
+	if set.lookupCount > maxSingleLookups {
 		err := r.Registry.VisitFlows(ctx, key.shard, addFlows)
 		if err == nil {
 			set.fingerprints = found

@@ -68,7 +68,8 @@ func (r *Reader) VisitRebuiltShapes(
 		defer flushSpans()
 		return trace.VisitParts(MaxPartSize, func(part []byte) error {
 			r.Gate.YieldToRequests()
-			if r.RecordProgress(); reservedSize > maxWholeShapeSize {
+			r.RecordProgress()
+			if reservedSize > maxWholeShapeSize {
 				isPart = true
 				flushSpans()
 			}
