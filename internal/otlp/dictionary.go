@@ -19,8 +19,8 @@ const (
 	maxDictionarySize = 32 << 20
 	maxEntryID        = math.MaxUint16
 	minDictionaryAge  = 30 * time.Second
-	// entryOverhead is charged for an entry's structures.
-	entryOverhead = 384
+	// EntryOverhead is charged for an entry's structures.
+	EntryOverhead = 384
 	// A smaller dictionary is not worth a huge page, and one with a lowered limit cannot afford its unused part.
 	minArenaSize = 256 << 10
 
@@ -65,27 +65,37 @@ type Dictionaries struct {
 	// first call.
 	MemoryBudget int64
 
-	mutex   sync.Mutex
-	current *Dictionary
+	mutex          sync.Mutex
+	current        *Dictionary
+	nextGeneration uint32
 }
 
 // GetDictionary returns the dictionary for a scan under rules. Each new one has a higher generation.
 func (d *Dictionaries) GetDictionary(rules model.EpochRules) *Dictionary {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	current, generation := d.current, uint32(0)
-	if current != nil {
-		if current.hasRules(rules) && (!current.isFull.Load() || time.Since(current.createdAt) < minDictionaryAge) {
-			return current
-		}
-		generation = current.generation + 1
-	}
-	d.current = &Dictionary{
-		generation: generation, rules: rules, createdAt: time.Now(), definitions: make([][]byte, columns.FirstEntryID),
-		templates: map[uint64]*spanTemplate{}, contexts: map[uint64]contextEntry{},
-		maxSize: int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize)),
+	current := d.current
+	if current == nil || !current.HasRules(rules) ||
+		current.isFull.Load() && time.Since(current.createdAt) >= minDictionaryAge {
+		d.current = d.createDictionary(rules, int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize)))
 	}
 	return d.current
+}
+
+// NewDictionary returns a further dictionary of up to maxSize bytes, with a generation of its own, for AddEntry.
+func (d *Dictionaries) NewDictionary(rules model.EpochRules, maxSize int) *Dictionary {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.createDictionary(rules, maxSize)
+}
+
+func (d *Dictionaries) createDictionary(rules model.EpochRules, maxSize int) *Dictionary {
+	d.nextGeneration++
+	return &Dictionary{
+		generation: d.nextGeneration - 1, rules: rules, createdAt: time.Now(), maxSize: maxSize,
+		definitions: make([][]byte, columns.FirstEntryID),
+		templates:   map[uint64]*spanTemplate{}, contexts: map[uint64]contextEntry{},
+	}
 }
 
 // GetSize returns the bytes of the current dictionary's entries.
@@ -95,12 +105,35 @@ func (d *Dictionaries) GetSize() int64 {
 	if d.current == nil {
 		return 0
 	}
-	d.current.mutex.RLock()
-	defer d.current.mutex.RUnlock()
-	return int64(d.current.size)
+	return int64(d.current.GetSize())
 }
 
-func (d *Dictionary) hasRules(rules model.EpochRules) bool {
+// GetSize returns the bytes of the entries, each with EntryOverhead.
+func (d *Dictionary) GetSize() int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.size
+}
+
+// GetGeneration returns the number that distinguishes the dictionary from the others of its process.
+func (d *Dictionary) GetGeneration() uint32 { return d.generation }
+
+// GetDefinition returns the content of an existing entry.
+func (d *Dictionary) GetDefinition(id columns.EntryID) []byte {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.definitions[id]
+}
+
+// AddEntry takes a valid definition, which must not change. It returns columns.Inline if the dictionary is full.
+func (d *Dictionary) AddEntry(definition []byte) columns.EntryID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.addDefinition(definition, 0)
+}
+
+// HasRules reports whether the entries have the label terms of rules.
+func (d *Dictionary) HasRules(rules model.EpochRules) bool {
 	return haveEqualLabels(d.rules.Current, rules.Current) && haveEqualLabels(d.rules.Previous, rules.Previous)
 }
 
@@ -174,7 +207,7 @@ func (d *Dictionary) addDefinition(definition []byte, extraSize int) columns.Ent
 	if d.isFull.Load() {
 		return columns.Inline
 	}
-	d.definitions, d.size = append(d.definitions, definition), d.size+len(definition)+extraSize+entryOverhead
+	d.definitions, d.size = append(d.definitions, definition), d.size+len(definition)+extraSize+EntryOverhead
 	d.isFull.Store(d.size >= d.maxSize || len(d.definitions) > maxEntryID)
 	return columns.EntryID(len(d.definitions) - 1)
 }

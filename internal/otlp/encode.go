@@ -78,7 +78,7 @@ func (s *scanState) encodeHintedSpans(reader *fieldReader) (count int) {
 func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
 	match := &s.match
 	for match.HasUncheckedSlot() {
-		if !isValidSlot(matched.matcher.TakeUncheckedSlot(span, match)) {
+		if !IsValidSlot(matched.matcher.TakeUncheckedSlot(span, match)) {
 			return false
 		}
 	}
@@ -160,17 +160,22 @@ func (s *scanState) matchTemplate(span []byte, candidate *spanTemplate) bool {
 	return candidate.matcher.MatchSpan(span, s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer(), &s.match)
 }
 
-// isValidSlot validates a result of template.Matcher.TakeUncheckedSlot.
-func isValidSlot(literal []byte, fieldTag byte) bool {
-	_, prefixSize := binary.Uvarint(literal)
-	switch content := literal[prefixSize:]; {
+// IsValidSlot validates a result of template.Matcher.TakeUncheckedSlot.
+func IsValidSlot(literal []byte, fieldTag byte) bool {
+	content := getSlotContent(literal)
+	switch {
 	case fieldTag == 0:
 		return findText(content) != 0 || isInteger(content) || validateMessage(anyValueMessage, content, 0) == nil
 	case fieldTag == tagEvent && skipPlainEvent(content):
 		return true
 	}
-	field := fieldReader{data: literal, tag: uint64(fieldTag), start: prefixSize, end: len(literal)}
+	field := fieldReader{data: literal, tag: uint64(fieldTag), start: len(literal) - len(content), end: len(literal)}
 	return field.validateField(spanMessage, 0) == nil
+}
+
+func getSlotContent(literal []byte) []byte {
+	_, prefixSize := binary.Uvarint(literal)
+	return literal[prefixSize:]
 }
 
 // isInteger reports whether value, an AnyValue, is exactly one integer.
@@ -221,5 +226,11 @@ func (s *scanState) matchShape(span []byte, shape uint64) *spanTemplate {
 	if err != nil || !s.matchTemplate(span, added) {
 		return nil
 	}
-	return s.dictionary.addTemplate(shape, added)
+	added = s.dictionary.addTemplate(shape, added)
+	if earlier == nil && s.isLossless {
+		// A shape's first template has one span's values as constants. Unless another span has them too, a node would
+		// keep an entry that no other agent shares.
+		return nil
+	}
+	return added
 }

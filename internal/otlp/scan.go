@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -49,8 +50,10 @@ type scanState struct {
 	isServiceInBatch bool
 	batch            *summary.Batch
 	result           ScanResult
-	// isLogged is true in ScanLogged.
-	isLogged bool
+	// isLogged is true in ScanLogged, and isLossless in EncodeLosslessly.
+	isLogged, isLossless bool
+	// hasOmissions is true after a container that has no children, or an unknown field.
+	hasOmissions bool
 
 	// repeatedSize is the request's total toward maxRepeatedSize, and discountedSize toward maxDiscountedSize.
 	repeatedSize, discountedSize int
@@ -81,16 +84,25 @@ func (s *Scanner) ScanLogged(request []byte, rules model.EpochRules, batch *summ
 func (s *Scanner) ScanAndEncode(
 	request []byte, rules model.EpochRules, batch *summary.Batch, dictionary *Dictionary, output []byte,
 ) (result ScanResult, encoded []byte, err error) {
-	if dictionary != nil && !dictionary.hasRules(rules) {
+	if dictionary != nil && !dictionary.HasRules(rules) {
 		panic("the dictionary has the label terms of other rules")
 	}
 	return s.scanRequest(request, rules, batch, scanOptions{dictionary: dictionary, output: output})
 }
 
+// EncodeLosslessly is ScanAndEncode for another process's log, under the rules of dictionary. encoded is also nil if it
+// would omit any content of request.
+func (s *Scanner) EncodeLosslessly(
+	request []byte, batch *summary.Batch, dictionary *Dictionary, output []byte,
+) (result ScanResult, encoded []byte, err error) {
+	options := scanOptions{isLossless: true, dictionary: dictionary, output: output}
+	return s.scanRequest(request, dictionary.rules, batch, options)
+}
+
 type scanOptions struct {
-	isLogged   bool
-	dictionary *Dictionary
-	output     []byte
+	isLogged, isLossless bool
+	dictionary           *Dictionary
+	output               []byte
 }
 
 func (s *Scanner) scanRequest(
@@ -109,13 +121,15 @@ func (s *Scanner) scanRequest(
 		return ScanResult{}, nil, err
 	}
 	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, options.isLogged
-	state.discountedSize = 0
+	state.discountedSize, state.isLossless, state.hasOmissions = 0, options.isLossless, false
 	if state.dictionary = options.dictionary; state.dictionary != nil {
 		state.writer.Reset()
 		state.lookahead.setRequest(request, &state.dictionary.hints)
 	}
 	err = state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
-	if batch.EndRun(); err == nil && state.dictionary != nil {
+	batch.EndRun()
+	isUsable := !options.isLossless || !state.hasOmissions && state.result.RejectedSpans == 0
+	if err == nil && state.dictionary != nil && isUsable {
 		encoded = state.writer.Finish(options.output, state.dictionary.generation)
 	}
 	return state.result, encoded, err
@@ -124,12 +138,16 @@ func (s *Scanner) scanRequest(
 func (s *Scanner) releaseState(state *scanState) {
 	state.spanFields, state.batch, state.dictionary, state.lookahead = spanFields{}, nil, nil, lookahead{}
 	state.resourceContext.Fields, state.scopeContext.Fields = nil, nil
-	if max(cap(state.linkTargets), cap(state.valueBuffer), cap(state.serviceName), cap(state.resourceBuffer),
-		cap(state.scopeBuffer), cap(state.spanBuffer)) > maxRetainedElements {
-		state.linkTargets, state.valueBuffer, state.serviceName = nil, nil, nil
-		state.resourceBuffer, state.scopeBuffer, state.spanBuffer = nil, nil, nil
-	}
+	state.trimBuffers()
 	s.states.Put(state)
+}
+
+func (s *scanState) trimBuffers() {
+	if max(cap(s.linkTargets), cap(s.valueBuffer), cap(s.serviceName), cap(s.resourceBuffer),
+		cap(s.scopeBuffer), cap(s.spanBuffer)) > maxRetainedElements {
+		s.linkTargets, s.valueBuffer, s.serviceName = nil, nil, nil
+		s.resourceBuffer, s.scopeBuffer, s.spanBuffer = nil, nil, nil
+	}
 }
 
 func (s *scanState) setRules(rules model.EpochRules) error {
@@ -157,7 +175,11 @@ func (s *scanState) scanResourceSpans(data []byte) (err error) {
 		return err
 	}
 	s.isResourcePending = true
-	return s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+	err = s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+	if s.isServiceInBatch {
+		s.batch.AddServiceSize(1 + protowire.SizeBytes(len(data)))
+	}
+	return err
 }
 
 func (s *scanState) scanScopeSpans(data []byte) (err error) {
@@ -202,6 +224,8 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 			}
 			if message.findField(reader.tag>>3) != nil {
 				contextSize += len(reader.getValue()) + minFieldOverhead
+			} else {
+				s.hasOmissions = true
 			}
 			if reader.tag == tagContainerHeader {
 				continue
@@ -216,6 +240,7 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 		}
 		index++
 	}
+	s.hasOmissions = s.hasOmissions || index == 0
 	if index == 0 && s.result.RejectionReason == "" {
 		s.result.RejectionReason = describeIgnoredField(message, data)
 	}

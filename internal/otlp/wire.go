@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -148,6 +149,16 @@ func isValidUTF8(text []byte) bool {
 		union |= binary.LittleEndian.Uint64(text[offset : offset+8])
 	}
 	return union&0x8080808080808080 == 0 || utf8.Valid(text)
+}
+
+// IterateFields yields the start and the end of each field of a valid message.
+func IterateFields(message []byte) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		reader := fieldReader{data: message}
+		for start := 0; reader.readField() && yield(start, reader.end); {
+			start = reader.end
+		}
+	}
 }
 
 // findLastValue returns the value of the last field of message with the given tag, or nil.

@@ -39,8 +39,10 @@ func NewTruncatedService(name []byte) Service {
 type Batch struct {
 	// In Section, no template is shared, and the ordinal and the arrival offset are still zero.
 	Section
-	Services  []Service
-	SpanCount int
+	Services []Service
+	// ServiceSizes has the bytes of the ResourceSpans of each element of Services, if the scan has measured them.
+	ServiceSizes []int
+	SpanCount    int
 	// RulesVersion is the model.EpochRules version of the labels.
 	RulesVersion uint64
 	// ArrivalDeadline, unless zero, is the latest arrival time with which the request may be logged.
@@ -62,7 +64,7 @@ type Batch struct {
 func (b *Batch) Reset(rules model.EpochRules) {
 	b.Section, b.Services = Section{Runs: b.Runs[:0], Layout: GetLayout(rules)}, b.Services[:0]
 	b.RulesVersion, b.SpanCount, b.service, b.openCount = rules.GetVersion(), 0, 0, 0
-	b.HasIgnoreFlags, b.ArrivalDeadline = rules.HasIgnoreFlags(), 0
+	b.HasIgnoreFlags, b.ArrivalDeadline, b.ServiceSizes = rules.HasIgnoreFlags(), 0, b.ServiceSizes[:0]
 }
 
 // SetService sets the service.name of the spans that are added next.
@@ -77,8 +79,12 @@ func (b *Batch) SetKnownService(service Service) {
 	if len(b.Services) == 0 || b.Services[len(b.Services)-1] != service {
 		b.EndRun()
 		b.Services, b.service = append(b.Services, service), service.Hash
+		b.ServiceSizes = append(b.ServiceSizes, 0)
 	}
 }
+
+// AddServiceSize adds size bytes to the service of the last span.
+func (b *Batch) AddServiceSize(size int) { b.ServiceSizes[len(b.ServiceSizes)-1] += size }
 
 // AddSpan adds a span of traceID that lasts durationNanos, or has no duration if that exceeds math.MaxInt64. The
 // caller sets the fields of the result.

@@ -1,0 +1,49 @@
+package otlp
+
+import "math"
+
+// ReplacementDetector tells whether a TextReplacer changes the parts of a valid request. It is not safe for concurrent
+// use.
+type ReplacementDetector struct {
+	walker replacementWalker
+	field  []byte
+}
+
+// NewDetector returns a detector that never calls OnReplace.
+func (t *TextReplacer) NewDetector() *ReplacementDetector {
+	return &ReplacementDetector{walker: replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1)}}
+}
+
+// ChangesSpan takes the fields of a span.
+func (d *ReplacementDetector) ChangesSpan(span []byte) bool {
+	return d.changesMessage(spanMessage, span)
+}
+
+// ChangesResource takes the fields of a ResourceSpans.
+func (d *ReplacementDetector) ChangesResource(fields []byte) bool {
+	return d.changesMessage(resourceSpansMessage, fields)
+}
+
+// ChangesScope takes the fields of a ScopeSpans.
+func (d *ReplacementDetector) ChangesScope(fields []byte) bool {
+	return d.changesMessage(scopeSpansMessage, fields)
+}
+
+// ChangesSlot takes the arguments of IsValidSlot. It disregards the key of a value slot, which may be exempt.
+func (d *ReplacementDetector) ChangesSlot(literal []byte, fieldTag byte) bool {
+	if fieldTag != 0 {
+		d.field = append(append(d.field[:0], fieldTag), literal...)
+		return d.ChangesSpan(d.field)
+	}
+	value := getSlotContent(literal)
+	if offset := findText(value); offset != 0 {
+		return d.walker.replaceText(value[offset:]) != nil
+	}
+	return d.changesMessage(anyValueMessage, value)
+}
+
+func (d *ReplacementDetector) changesMessage(message messageType, data []byte) bool {
+	d.walker.edits, d.walker.isInvalid = nil, false
+	d.walker.visitMessage(message, data, 0, 0)
+	return len(d.walker.edits) > 0 || d.walker.isInvalid
+}
