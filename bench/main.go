@@ -17,6 +17,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"flowdedup/internal/testkit/agentfleet"
 	"flowdedup/internal/testkit/loadgen"
 )
 
@@ -25,6 +26,7 @@ type options struct {
 	Load        loadgen.Config          `embed:"" group:"Load"`
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
 	Cluster     clusterOptions          `embed:"" group:"Local cluster"`
+	Agents      bool                    `group:"Load" help:"Give each host its own agent in this process, which masks and sends frames."`
 
 	Reference bool `help:"The reference load: Collector-encoded gzip over TLS, default bucket and lookback."`
 
@@ -79,6 +81,12 @@ func (o *options) runBenchmark(ctx context.Context) error {
 	o.applyDefaults()
 	if err := o.Credentials.LoadCredentials(&o.Load); err != nil {
 		return err
+	}
+	if o.Agents {
+		o.Load.Compression = "none" // --reference compresses.
+		if err := agentfleet.Configure(&o.Load, &o.Credentials.ClientFlags); err != nil {
+			return err
+		}
 	}
 	samples, err := loadgen.NewSampleWriter(os.Stderr, progressInterval, o.TimeSeries)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"flowdedup/internal/testkit/agentfleet"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/verify"
 )
@@ -19,6 +20,7 @@ import (
 type genCommand struct {
 	Load        loadgen.Config          `embed:"" group:"Load"`
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
+	Agents      bool                    `group:"Load" help:"Give each host its own agent in this process, which masks and sends frames."`
 
 	Verify bool          `group:"Verification" help:"Check P1 to P5 and the counts. Exit non-zero on a violation."`
 	Checks verify.Config `group:"Verification" embed:""`
@@ -98,6 +100,11 @@ func (c *genCommand) resolveOptions(ctx context.Context) error {
 	}
 	if err := c.Credentials.LoadCredentials(&c.Load); err != nil {
 		return err
+	}
+	if c.Agents {
+		if err := agentfleet.Configure(&c.Load, &c.Credentials.ClientFlags); err != nil {
+			return err
+		}
 	}
 	if len(c.Checks.APIs) == 0 {
 		if !c.Verify {

@@ -1,7 +1,7 @@
 // Package agent runs on an application host, and passes its OTLP requests to the cluster.
 //
-// It receives with a node's receivers (package ingest), masks card numbers, and delivers through package upstream.
-// Without a spool it has no state: a request is answered only with the cluster's outcome, so the end of the process
+// It receives with a node's receivers (package ingest), masks and encodes with package frame, and delivers through
+// package upstream. Without a spool it has no state: a request is answered only with the cluster's outcome, so the end of the process
 // loses nothing that it has acknowledged.
 package agent
 
@@ -22,6 +22,7 @@ import (
 	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/admission"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
@@ -66,11 +67,11 @@ type Config struct {
 
 // agent implements ingest.Forwarder.
 type agent struct {
+	*frame.Encoder
 	config Config
 	pool   *upstream.Pool
-	// masker and spool may be nil.
-	masker *mask.Masker
-	spool  *spool.Spool
+	// spool may be nil.
+	spool *spool.Spool
 	// retryMemory bounds the requests that wait for a retry, so that a limited service leaves memory for the others.
 	retryMemory *fairshare.Budget
 
@@ -116,14 +117,19 @@ func newAgent(config Config) *agent {
 	config.Metrics = cmp.Or(config.Metrics, prometheus.NewRegistry())
 	a := &agent{config: config, retryMemory: fairshare.New(config.RequestMemory/retryMemoryDivisor, 1)}
 	a.rejectionWarnings.Interval = time.Minute
+	var masker *mask.Masker
+	if !config.IsMaskingDisabled {
+		masker = mask.New(mask.Config{ExemptKeys: config.MaskExemptKeys, OnMask: newMaskCounter(config.Metrics).addValue})
+	}
+	a.Encoder = frame.NewEncoder(masker)
+	dialer := upstream.NewGRPCDialer(upstream.GRPCConfig{
+		Network: config.Host.Network, Credentials: config.Credentials, Zone: config.Zone,
+		Encoder: a.Encoder, Logger: config.Logger,
+	})
 	a.pool = upstream.NewPool(upstream.Config{
-		Endpoints: config.Endpoints, Zone: config.Zone, Resolver: config.Host.Resolver,
-		Dial:   upstream.NewGRPCDialer(config.Host.Network, config.Credentials, config.Zone),
+		Endpoints: config.Endpoints, Zone: config.Zone, Resolver: config.Host.Resolver, Dial: dialer,
 		Logger: config.Logger, Metrics: config.Metrics,
 	})
-	if !config.IsMaskingDisabled {
-		a.masker = mask.New(mask.Config{ExemptKeys: config.MaskExemptKeys, OnMask: newMaskCounter(config.Metrics).addValue})
-	}
 	return a
 }
 

@@ -12,7 +12,6 @@ import (
 	"flowdedup/internal/agent/spool"
 	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
-	"flowdedup/internal/otlp"
 )
 
 const (
@@ -30,18 +29,7 @@ const (
 )
 
 // ForwardRequest implements ingest.Forwarder.
-func (a *agent) ForwardRequest(
-	ctx context.Context, request ingest.ForwardedRequest,
-) (acknowledgement ingest.Acknowledgement, err error) {
-	if a.masker != nil {
-		request.Data, err = a.masker.MaskRequest(request.Data)
-	}
-	if err != nil {
-		return acknowledgement, err
-	}
-	if len(request.Data) > otlp.MaxRequestSize { // A masked number is longer as a string.
-		return acknowledgement, otlp.ErrTooLarge
-	}
+func (a *agent) ForwardRequest(ctx context.Context, request ingest.ForwardedRequest) (ingest.Acknowledgement, error) {
 	result := upstream.Result{Outcome: upstream.Refused}
 	if a.spool == nil || !a.spool.IsBlocked(request.Service) {
 		result = a.deliverRequest(ctx, request)
@@ -59,7 +47,7 @@ func (a *agent) deliverRequest(ctx context.Context, request ingest.ForwardedRequ
 	// A request of any size can wait while no other does.
 	size = min(size, a.config.RequestMemory/retryMemoryDivisor/2)
 	result := a.pool.Deliver(ctx, upstream.Request{
-		Data: request.Data, InvalidSpanCount: request.InvalidSpanCount,
+		Payload: upstream.Payload{Data: request.Data, Frame: request.Frame}, InvalidSpanCount: request.InvalidSpanCount,
 		MayRetry: func() bool {
 			hasMemory = hasMemory || a.retryMemory.Acquire(request.Service, size)
 			return hasMemory && !request.IsAbandoned()
@@ -105,7 +93,10 @@ func (a *agent) replayRequest(ctx context.Context, request []byte) spool.ReplayO
 	if err != nil {
 		return spool.Failed
 	}
-	switch result := a.pool.Deliver(ctx, upstream.Request{Data: request, InvalidSpanCount: invalidSpanCount}); {
+	result := a.pool.Deliver(ctx, upstream.Request{
+		Payload: upstream.Payload{Data: request}, InvalidSpanCount: invalidSpanCount,
+	})
+	switch {
 	case result.Outcome == upstream.Acknowledged && result.RejectedSpans <= invalidSpanCount:
 		return spool.Delivered
 	case result.Outcome == upstream.Rejected:

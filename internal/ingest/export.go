@@ -54,15 +54,16 @@ type export struct {
 	payload []byte
 	encoded otlp.Payload
 
-	// applyServiceLimits sets these. limitReason is empty unless it has rejected spans.
+	// findLimitedServices sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
 	limitReason      string
 	offeredSpanCount int
 
 	// arrivalDeadline, unless zero, is the value of agentapi.DeadlineHeader.
 	arrivalDeadline model.Time
-	// firstService is set only for a Forwarder.
-	firstService string
+	frame           frameCall
+	// forwarded is set only for a Forwarder.
+	forwarded ForwardedRequest
 
 	// startedAt is the time of the headers, and receivedAt that of the last byte.
 	startedAt, receivedAt time.Time
@@ -332,9 +333,25 @@ func (e *export) countAcknowledgement() {
 	counters.latency.Observe(time.Since(e.receivedAt).Seconds())
 }
 
-// scanPayload fills batch, and leaves in payload what is to be logged. It frees the decompressed request, so that the
-// next request reuses that buffer while it is in the CPU's cache.
+// scanPayload fills batch, and leaves in encoded or else in payload what is to be logged.
 func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err error) {
+	if e.frame.isEncoded {
+		err = e.decodeFrame(batch)
+	}
+	if err == nil && !e.frame.isEncoded {
+		result, err = e.scanOTLP(batch)
+	}
+	if err != nil {
+		return result, err
+	}
+	if batch.SpanCount == 0 {
+		return result, e.replacePayload(nil) // the append only assigns the arrival time
+	}
+	return result, e.memory.reserveBytes(int64(len(batch.Runs)))
+}
+
+// scanOTLP frees the decompressed request, so that the next request reuses that buffer while it is in the CPU's cache.
+func (e *export) scanOTLP(batch *summary.Batch) (result otlp.ScanResult, err error) {
 	request := e.payload
 	if e.compression != otlp.None && len(e.payload) > 0 {
 		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, e.memory); err != nil {
@@ -366,24 +383,21 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 	if err != nil {
 		return result, err
 	}
-	if needsScan, err := e.applyServiceLimits(request, batch, result); err != nil {
+	limitedServices, err := e.findLimitedServices(len(request), batch, result)
+	if limitedServices == nil {
 		return result, err
-	} else if needsScan {
-		if result, err = e.scanRequest(e.payload, batch); err != nil {
-			return result, err
-		}
 	}
-	if batch.SpanCount == 0 {
-		return result, e.replacePayload(nil) // the append only assigns the arrival time
+	if err := e.removeServices(request, limitedServices); err != nil {
+		return result, err
 	}
-	return result, e.memory.reserveBytes(int64(len(batch.Runs)))
+	return e.scanRequest(e.payload, batch)
 }
 
 // scanRequest scans the content of the payload. If memory allows it also encodes that, unless the result is larger than
 // the payload.
 func (e *export) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanResult, error) {
 	if e.receiver.config.Forwarder != nil {
-		return e.receiver.scanner.Scan(request, forwardingRules, batch)
+		return e.encodeForForwarding(request, batch)
 	}
 	e.memory.Free(e.encoded.Data)
 	rules := e.receiver.config.Appender.GetRules()

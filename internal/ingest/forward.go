@@ -8,12 +8,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
 // Forwarder takes the requests of an agent, in place of an Appender.
 type Forwarder interface {
+	// EncodeRequest is frame.Encoder.EncodeRequest.
+	EncodeRequest(request []byte, batch *summary.Batch) (frame.Result, error)
 	// ForwardRequest blocks until the request has an outcome, or until ctx ends at a shutdown. An error has the gRPC
 	// status that a node would send. One without a status means that the request is malformed.
 	ForwardRequest(ctx context.Context, request ForwardedRequest) (Acknowledgement, error)
@@ -21,8 +24,10 @@ type Forwarder interface {
 
 // ForwardedRequest is a request that has passed the scan.
 type ForwardedRequest struct {
-	// Data is an uncompressed ExportTraceServiceRequest. It is valid until ForwardRequest returns.
+	// Data is an uncompressed ExportTraceServiceRequest, after masking. It is valid until ForwardRequest returns.
 	Data []byte
+	// Frame, unless nil, is another encoding of Data.
+	Frame *frame.Frame
 	// Service is the service.name of the first span.
 	Service string
 	// InvalidSpanCount is the number of spans in Data that every node rejects.
@@ -34,25 +39,40 @@ type ForwardedRequest struct {
 	IsAbandoned func() bool
 }
 
-// forwardingRules is constant. Only a node computes labels.
-var forwardingRules = model.EpochRules{Current: new(model.IdentityRules)}
+// SetContent takes the arguments and the result of Forwarder.EncodeRequest.
+func (r *ForwardedRequest) SetContent(request []byte, result frame.Result, batch *summary.Batch) {
+	r.Data, r.Frame, r.InvalidSpanCount = request, result.Frame, result.RejectedSpans
+	if result.MaskedRequest != nil {
+		r.Data = result.MaskedRequest
+	}
+	if len(batch.Services) > 0 {
+		r.Service = batch.Services[0].Name
+	}
+}
 
 // CountInvalidSpans returns the InvalidSpanCount of a request with the Data of a ForwardedRequest, or a part of it.
 func CountInvalidSpans(request []byte) (int, error) {
 	var scanner otlp.Scanner
-	result, err := scanner.Scan(request, forwardingRules, new(summary.Batch))
+	result, err := scanner.Scan(request, model.EpochRules{Current: new(model.IdentityRules)}, new(summary.Batch))
 	return result.RejectedSpans, err
 }
 
-// prepareForwarding leaves a valid, uncompressed request in payload.
+// encodeForForwarding takes a request that equals the payload.
+func (e *export) encodeForForwarding(request []byte, batch *summary.Batch) (otlp.ScanResult, error) {
+	result, err := e.receiver.config.Forwarder.EncodeRequest(request, batch)
+	e.forwarded.SetContent(e.payload, result, batch)
+	return result.ScanResult, err
+}
+
+// prepareForwarding sets the content of forwarded.
 func (e *export) prepareForwarding(batch *summary.Batch) (err error) {
 	e.scanResult, err = e.scanPayload(batch)
 	if err != nil {
 		return err
 	}
 	e.spanCount, e.payloadSize = batch.SpanCount, len(e.payload)
-	if len(batch.Services) > 0 {
-		e.firstService = batch.Services[0].Name
+	if batch.SpanCount == 0 {
+		e.forwarded.Data = nil
 	}
 	// The Forwarder's copies.
 	return e.memory.reserveBytes(int64(len(e.payload)))
@@ -62,10 +82,8 @@ func (e *export) forwardRequest() (Acknowledgement, error) {
 	if e.caller.IsAbandoned() {
 		return Acknowledgement{}, errAbandoned
 	}
-	request := ForwardedRequest{
-		Data: e.payload, Service: e.firstService, InvalidSpanCount: e.scanResult.RejectedSpans,
-		StartedAt: e.startedAt, Timeout: e.ticket.Timeout, IsAbandoned: e.caller.IsAbandoned,
-	}
+	request := e.forwarded
+	request.StartedAt, request.Timeout, request.IsAbandoned = e.startedAt, e.ticket.Timeout, e.caller.IsAbandoned
 	result, err := e.receiver.config.Forwarder.ForwardRequest(e.receiver.appendContext, request)
 	if err != nil {
 		return result, classifyStatus(err)

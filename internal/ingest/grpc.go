@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/callstack"
 )
 
@@ -47,15 +51,24 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 type grpcHandler struct {
 	*Receiver
 	client admission.Client
+	// getQuota is nil if the Receiver takes no frames.
+	getQuota func() frame.Quota
 }
 
-func (r *Receiver) newHandler() grpcserver.Handler { return &grpcHandler{Receiver: r} }
+func (r *Receiver) newHandler() grpcserver.Handler {
+	handler := &grpcHandler{Receiver: r}
+	if r.config.Frames != nil {
+		handler.getQuota = sync.OnceValue(r.config.Frames.NewQuota)
+	}
+	return handler
+}
 
 func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, error) {
 	if header.Method == agentapi.TopologyMethod && r.config.GetTopology != nil {
 		return r.startTopologyCall(header)
 	}
-	if header.Method != otlp.ExportMethod {
+	isFrame := header.Method == agentapi.FrameMethod && r.getQuota != nil
+	if header.Method != otlp.ExportMethod && !isFrame {
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
 		return nil, r.recordFailure(&requestError{unsupported, cause})
 	}
@@ -63,6 +76,7 @@ func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, erro
 	if err != nil {
 		return nil, r.recordFailure(err)
 	}
+	export.frame = frameCall{getQuota: r.getQuota, isEncoded: isFrame}
 	return &grpcCall{export: export}, nil
 }
 
@@ -71,9 +85,12 @@ func (c *grpcCall) IsWaiting() bool { return c.isWaiting }
 func (c *grpcCall) Resume(refusal error) error { return c.convertError(c.resumeExport(refusal)) }
 
 func (c *grpcCall) BeginMessage(size int, isCompressed bool) error {
-	if !isCompressed {
+	switch {
+	case !isCompressed:
 		c.compression = otlp.None
-	} else if c.compression == otlp.None {
+	case c.frame.isEncoded:
+		return c.convertError(errors.New("the message is compressed, but a frame must not be"))
+	case c.compression == otlp.None:
 		return c.convertError(errors.New("the message is compressed, but the grpc-encoding header names no compression"))
 	}
 	return c.convertError(c.setDeclaredSize(int64(size)))
@@ -98,7 +115,11 @@ func (c *grpcCall) Finish() (grpcserver.Response, error) {
 		c.submitRequest()
 	}
 	result, err := c.waitForResult()
-	return grpcserver.Response{Metadata: result.listHeaders(), Message: result.encodeResponse(false)}, c.convertError(err)
+	message := result.encodeResponse(false)
+	if c.frame.receipt != nil {
+		message = append(protowire.AppendBytes(nil, c.frame.receipt), message...)
+	}
+	return grpcserver.Response{Metadata: result.listHeaders(), Message: message}, c.convertError(err)
 }
 
 func (c *grpcCall) Abort() {

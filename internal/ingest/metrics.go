@@ -20,6 +20,7 @@ type Status struct {
 type counters struct {
 	requests                                   [outcomeCount]atomic.Uint64
 	spansAccepted, spansRejected, payloadBytes atomic.Uint64
+	frames                                     frameCounters
 	latency                                    prometheus.Histogram
 }
 
@@ -47,6 +48,9 @@ func (r *Receiver) registerMetrics() {
 	factory.AddGauge("in_flight_bytes", "Memory charged to unanswered requests.",
 		metric.AdaptInteger(r.budget.usedBytes.Load))
 	factory.NewGauge("in_flight_limit_bytes", "Memory budget for unanswered requests.").Set(float64(r.budget.limit))
+	if r.config.Frames != nil {
+		r.registerFrameMetrics(factory)
+	}
 	r.counters.latency = factory.NewHistogram("acknowledgement_seconds",
 		"Time from the last byte of a request until it is saved.",
 		append([]float64{0.001, 0.0025}, prometheus.DefBuckets...))

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/frame"
 )
 
 // RetryDelay is the hint that a refusal carries.
@@ -38,6 +39,8 @@ const (
 	incomplete
 	// abandoned means that the client stopped waiting before the append.
 	abandoned
+	// staleFrame means that the agent must repeat a frame with all definitions.
+	staleFrame
 	outcomeCount
 )
 
@@ -61,6 +64,7 @@ var outcomeTable = [outcomeCount]struct {
 	// Most OTLP/HTTP clients do not retry after 408.
 	incomplete: {"incomplete", codes.Unavailable, http.StatusServiceUnavailable},
 	abandoned:  {"abandoned", codes.Unavailable, http.StatusServiceUnavailable},
+	staleFrame: {"stale_frame", codes.FailedPrecondition, http.StatusConflict},
 }
 
 var errAbandoned = &requestError{abandoned, errors.New(
@@ -101,6 +105,8 @@ func (r *Receiver) recordFailure(err error) *requestError {
 		r.queue.RecordOverload()
 	case errors.Is(err, otlp.ErrTooLarge), errors.Is(err, otlp.ErrContextTooLarge):
 		failure = &requestError{tooLarge, err}
+	case errors.Is(err, frame.ErrUnknownDictionary):
+		failure = &requestError{staleFrame, err}
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		failure = &requestError{incomplete, err}
 	default:

@@ -1,7 +1,8 @@
 // Package ingest receives OTLP traces over gRPC and HTTP, and acknowledges a request once an Appender has saved it.
 //
 // Both protocols run the same steps, in type export: authorize and admit from the headers alone, receive the
-// payload, decompress and scan it, and append the payload with the client's compression or the node's.
+// payload, decompress and scan it, and append the payload with the client's compression or the node's. An agent's
+// frame replaces the decompression and the scan.
 //
 // Invariants:
 //   - UNAVAILABLE (503) and every client error mean that the request is not saved. Any failure of an append that
@@ -29,6 +30,7 @@ import (
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
@@ -64,6 +66,8 @@ type CommitTracker interface {
 type Config struct {
 	Appender  Appender
 	Forwarder Forwarder
+	// Frames, unless nil, serves agentapi.FrameMethod. Its dictionaries must be for the Appender.
+	Frames *frame.Store
 	// GetTopology, unless nil, serves agentapi.TopologyMethod. The Receiver sets IsOverloaded.
 	GetTopology func(agentapi.TopologyRequest) agentapi.Topology
 	// ReadBatcher is the one that has wrapped the listeners.
@@ -82,7 +86,7 @@ type Config struct {
 	// GetTime returns cluster time.
 	GetTime func() model.Time
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
-	FindRejections func(request []byte, batch *summary.Batch) usage.Rejection
+	FindRejections func(requestSize int, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
 	RecordRejection func(usage.Rejection)
 	// RecordRefusal, unless nil, precedes each other answer by which the node fails to save valid spans.

@@ -13,39 +13,46 @@ type limitError string
 
 func (e limitError) Error() string { return string(e) }
 
-// applyServiceLimits measures a scanned request, once. If limits reject some of its services, it makes the others the
-// payload and reports that the caller must scan it again. If they reject all, it refuses the request.
-func (e *export) applyServiceLimits(request []byte, batch *summary.Batch, result otlp.ScanResult) (bool, error) {
+// findLimitedServices measures a scanned request, once. It returns the services that the caller must remove, or nil. If
+// limits reject all services, it refuses the request.
+func (e *export) findLimitedServices(
+	requestSize int, batch *summary.Batch, result otlp.ScanResult,
+) (map[string]bool, error) {
 	findRejections := e.receiver.config.FindRejections
 	if e.isMeasured || findRejections == nil || batch.SpanCount == 0 {
-		return false, nil
+		return nil, nil
 	}
 	e.isMeasured = true
-	rejection := findRejections(request, batch)
+	rejection := findRejections(requestSize, batch)
 	if len(rejection.Services) == 0 {
-		return false, nil
+		return nil, nil
 	}
 	e.receiver.config.RecordRejection(rejection)
 	e.limitReason, e.offeredSpanCount = strings.Join(rejection.Reasons, "; "), batch.SpanCount+result.RejectedSpans
 	if !rejection.HasOthers {
-		return false, &requestError{refused, limitError(e.limitReason)}
+		return nil, &requestError{refused, limitError(e.limitReason)}
 	}
+	return rejection.Services, nil
+}
+
+// removeServices makes the rest of request, which a scan has accepted, the payload.
+func (e *export) removeServices(request []byte, services map[string]bool) error {
 	remainder, err := e.memory.Allocate(len(request))
 	if err != nil {
-		return false, err
+		return err
 	}
 	remainder = remainder[:0]
 	otlp.VisitResources(request, func(serviceName, field []byte) {
-		if !rejection.Services[quota.NormalizeName(string(serviceName))] {
+		if !services[quota.NormalizeName(string(serviceName))] {
 			remainder = append(remainder, field...)
 		}
 	})
 	e.memory.Free(e.payload)
 	e.payload, e.compression = remainder, otlp.None
-	return true, nil
+	return nil
 }
 
-// addLimitedSpans returns the result of the last scan, with the spans that applyServiceLimits has removed.
+// addLimitedSpans returns the result of the last scan, with the spans that removeServices has removed.
 func (e *export) addLimitedSpans(result otlp.ScanResult) otlp.ScanResult {
 	if e.limitReason != "" {
 		result.RejectedSpans = e.offeredSpanCount - e.spanCount

@@ -15,7 +15,7 @@ import (
 
 func TestRequestOfALimitedServiceIsRefusedWhateverItsHeaders(t *testing.T) {
 	config := Config{
-		FindRejections: func([]byte, *summary.Batch) usage.Rejection {
+		FindRejections: func(int, *summary.Batch) usage.Rejection {
 			return usage.Rejection{Services: map[string]bool{"": true}, Reasons: []string{"the service is limited"}}
 		},
 		RecordRejection: func(usage.Rejection) {},

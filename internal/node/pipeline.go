@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -29,6 +30,7 @@ const (
 	storeMemoryDivisor    = 24
 	shapeMemoryDivisor    = 16
 	filterMemoryDivisor   = 32
+	frameMemoryDivisor    = 32
 	usageMemoryDivisor    = 64
 	storeDiskDivisor      = 2
 	// runCacheDivisor applies to the share of assembly.
@@ -171,8 +173,8 @@ func (p *pipeline) startReceiver() error {
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
-		CommitTracker: n.metadata,
-		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
+		CommitTracker: n.metadata, Frames: frame.NewStore(n.MemoryBudget/frameMemoryDivisor, p.streams.NewDictionary),
+		GRPCListener: grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})

@@ -196,6 +196,11 @@ func (s *Service) GetDictionary(rules model.EpochRules) *otlp.Dictionary {
 	return s.dictionaries.GetDictionary(rules)
 }
 
+// NewDictionary is otlp.Dictionaries.NewDictionary for this process's logs.
+func (s *Service) NewDictionary(rules model.EpochRules, maxSize int) *otlp.Dictionary {
+	return s.dictionaries.NewDictionary(rules, maxSize)
+}
+
 // repeatOnChange calls step now, after each change of the metadata or of a replica, and at least
 // once per interval, until step returns false or ctx ends.
 func (s *Service) repeatOnChange(ctx context.Context, interval time.Duration, step func(*metadata.State) bool) {

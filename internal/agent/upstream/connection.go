@@ -71,11 +71,11 @@ func (c *connection) hasSpareCapacity() bool {
 }
 
 // export makes the attempt for which the connection was acquired.
-func (c *connection) export(ctx context.Context, request []byte) Result {
+func (c *connection) export(ctx context.Context, payload Payload) Result {
 	arrivalDeadline, timeout := c.getAttemptLimits()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	result := c.session.Export(ctx, request, arrivalDeadline)
+	result := c.session.Export(ctx, payload, arrivalDeadline)
 	c.pool.attempts.WithLabelValues(outcomeNames[result.Outcome]).Inc()
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()

@@ -27,8 +27,7 @@ const (
 
 // Request is a request to deliver.
 type Request struct {
-	// Data is an uncompressed ExportTraceServiceRequest.
-	Data []byte
+	Payload
 	// InvalidSpanCount is the number of spans in Data that every node rejects.
 	InvalidSpanCount int
 	// MayRetry, unless nil, is called before and after each wait, and ends the delivery with false. Without it there is
@@ -110,7 +109,7 @@ func (d *delivery) runRound(ctx context.Context, first *connection) {
 	startAttempt := func(c *connection) {
 		if c != nil {
 			startedCount++
-			go func() { finished <- attempt{c, c.export(ctx, d.Data)} }()
+			go func() { finished <- attempt{c, c.export(ctx, d.Payload)} }()
 		}
 	}
 	startAttempt(first)

@@ -175,7 +175,7 @@ func (s *fakeSession) waitForAnswer(ctx context.Context, latency time.Duration) 
 	return broken.Err
 }
 
-func (s *fakeSession) Export(ctx context.Context, _ []byte, arrivalDeadline model.Time) (result Result) {
+func (s *fakeSession) Export(ctx context.Context, _ Payload, arrivalDeadline model.Time) (result Result) {
 	s.withNodes(func(node *fakeNode) {
 		node.exportCount, node.lastDeadline, result = node.exportCount+1, arrivalDeadline, node.results[0]
 		node.results = node.results[min(1, len(node.results)-1):]

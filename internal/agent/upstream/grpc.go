@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"log/slog"
 	"net"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -22,6 +24,7 @@ import (
 
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
@@ -34,8 +37,21 @@ const maxCompressedRequestSize = otlp.MaxRequestSize / 16 * 15
 // limitMarker is in the message of every refusal by a service's limit, in all releases.
 const limitMarker = `" is limited: `
 
-// grpcSession implements Session with OTLP/gRPC.
+// GRPCConfig configures the sessions of one agent.
+type GRPCConfig struct {
+	Network host.Network
+	// The files of Credentials are read for each connection, so that a rotation needs no restart.
+	Credentials credential.ClientFlags
+	Zone        string
+	// Encoder learns whether the cluster takes frames.
+	Encoder *frame.Encoder
+	Logger  *slog.Logger
+}
+
+// grpcSession implements Session with gRPC. It sends frames if it can, and otherwise OTLP.
 type grpcSession struct {
+	config *GRPCConfig
+	frames frameSession
 	client *grpc.ClientConn
 	// headers has the names and values that every call sends.
 	headers         []string
@@ -43,12 +59,11 @@ type grpcSession struct {
 	lacksTopology   atomic.Bool
 }
 
-// NewGRPCDialer returns a Dialer for an agent in zone. It reads the files of flags for each connection, so that a
-// rotation needs no restart.
-func NewGRPCDialer(network host.Network, flags credential.ClientFlags, zone string) Dialer {
-	dial := func(ctx context.Context, address string) (net.Conn, error) { return network.Dial(ctx, address) }
+// NewGRPCDialer returns the Dialer of an agent.
+func NewGRPCDialer(config GRPCConfig) Dialer {
+	dial := func(ctx context.Context, address string) (net.Conn, error) { return config.Network.Dial(ctx, address) }
 	return func(address, serverName string) (Session, error) {
-		tlsConfig, token, err := flags.Load()
+		tlsConfig, token, err := config.Credentials.Load()
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +72,7 @@ func NewGRPCDialer(network host.Network, flags credential.ClientFlags, zone stri
 			tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, serverName)
 			transport = credentials.NewTLS(tlsConfig)
 		}
-		session := &grpcSession{topologyRequest: codec.Encode(agentapi.TopologyRequest{Zone: zone})}
+		session := &grpcSession{config: &config, topologyRequest: codec.Encode(agentapi.TopologyRequest{Zone: config.Zone})}
 		if token != "" {
 			session.headers = []string{"authorization", "Bearer " + token}
 		}
@@ -70,25 +85,40 @@ func NewGRPCDialer(network host.Network, flags credential.ClientFlags, zone stri
 	}
 }
 
-func (s *grpcSession) Export(ctx context.Context, request []byte, arrivalDeadline model.Time) Result {
+func (s *grpcSession) Export(ctx context.Context, payload Payload, arrivalDeadline model.Time) Result {
 	ctx = metadata.AppendToOutgoingContext(ctx, s.headers...)
 	if arrivalDeadline != 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, agentapi.DeadlineHeader, strconv.Itoa(int(arrivalDeadline)))
 	}
-	var (
-		header  metadata.MD
-		server  peer.Peer
-		message []byte
-	)
-	options := []grpc.CallOption{grpc.Header(&header), grpc.Peer(&server)}
-	if len(request) <= maxCompressedRequestSize {
-		options = append(options, grpc.UseCompressor(snappyName))
-	} else {
-		request = bytes.Clone(request) // gRPC can read an uncompressed message after a cancelled call has returned.
+	if payload.Frame != nil && s.frames.isUsable() {
+		if result, isFinal := s.exportFrame(ctx, payload.Frame); isFinal {
+			return result
+		}
 	}
-	switch err := s.client.Invoke(ctx, otlp.ExportMethod, request, &message, options...); {
+	keepResponse := func(response []byte) []byte { return response }
+	if len(payload.Data) > maxCompressedRequestSize {
+		// gRPC can read an uncompressed message after a cancelled call has returned.
+		return s.invoke(ctx, otlp.ExportMethod, wrapBytes(bytes.Clone(payload.Data)), keepResponse)
+	}
+	return s.invoke(ctx, otlp.ExportMethod, wrapBytes(payload.Data), keepResponse, grpc.UseCompressor(snappyName))
+}
+
+func wrapBytes(message []byte) mem.BufferSlice { return mem.BufferSlice{mem.SliceBuffer(message)} }
+
+// invoke makes one call. extractResponse returns the ExportTraceServiceResponse in the response of method.
+func (s *grpcSession) invoke(
+	ctx context.Context, method string, request mem.BufferSlice, extractResponse func([]byte) []byte,
+	options ...grpc.CallOption,
+) Result {
+	var (
+		header   metadata.MD
+		server   peer.Peer
+		response []byte
+	)
+	options = append(options, grpc.Header(&header), grpc.Peer(&server))
+	switch err := s.client.Invoke(ctx, method, request, &response, options...); {
 	case err == nil:
-		return parseAcknowledgement(header, message)
+		return parseAcknowledgement(header, extractResponse(response))
 	case server.Addr == nil: // The call never had a stream.
 		return Result{Outcome: Refused, Err: err}
 	default:
@@ -131,13 +161,16 @@ func (s *grpcSession) Probe(ctx context.Context) (topology agentapi.Topology, er
 	}
 	var message []byte
 	callContext := metadata.AppendToOutgoingContext(ctx, s.headers...)
-	err = s.client.Invoke(callContext, agentapi.TopologyMethod, s.topologyRequest, &message)
+	err = s.client.Invoke(callContext, agentapi.TopologyMethod, wrapBytes(s.topologyRequest), &message)
 	if status.Code(err) == codes.Unimplemented {
 		s.lacksTopology.Store(true)
 		return s.probeWithExport(ctx)
 	}
 	if err == nil {
 		err = codec.Decode(message, &topology)
+	}
+	if err == nil {
+		s.updateFrameOffer(topology)
 	}
 	return topology, err
 }

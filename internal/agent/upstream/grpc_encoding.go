@@ -43,11 +43,11 @@ func (w *snappyWriter) Close() error {
 	return w.Writer.Close()
 }
 
-// bytesCodec passes encoded messages through: a request is a []byte, and a response a *[]byte.
+// bytesCodec passes encoded messages through: a request is a mem.BufferSlice, and a response a *[]byte.
 type bytesCodec struct{}
 
 func (bytesCodec) Marshal(request any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{mem.SliceBuffer(request.([]byte))}, nil
+	return request.(mem.BufferSlice), nil
 }
 
 func (bytesCodec) Unmarshal(buffers mem.BufferSlice, response any) error {

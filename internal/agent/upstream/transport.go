@@ -2,7 +2,7 @@
 //
 // A Pool has two slots: a connection to a node of the agent's zone, and a standby in another zone. Each slot replaces
 // its connection when a better node is known. The Pool reaches a node only through Session, so nothing outside of
-// grpc.go depends on the protocol.
+// grpc.go and frames.go depends on the protocol.
 //
 // Invariants:
 //   - A failure is a refusal only if no attempt may have been saved.
@@ -17,6 +17,7 @@ import (
 
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/model"
 )
 
@@ -24,11 +25,18 @@ import (
 // may make the connection.
 type Dialer func(address, serverName string) (Session, error)
 
+// Payload is the content of a request.
+type Payload struct {
+	// Data is an uncompressed ExportTraceServiceRequest. Frame, unless nil, is another encoding of it.
+	Data  []byte
+	Frame *frame.Frame
+}
+
 // Session is a connection to one node. It is safe for concurrent use.
 type Session interface {
-	// Export makes one attempt to save an uncompressed request, which it does not refer to after it returns. Unless
+	// Export makes one attempt to save payload, whose Data it does not refer to after it returns. Unless
 	// arrivalDeadline is zero, the node refuses the request after that time.
-	Export(ctx context.Context, request []byte, arrivalDeadline model.Time) Result
+	Export(ctx context.Context, payload Payload, arrivalDeadline model.Time) Result
 	// Probe returns the node's state. Its Window is zero if the node does not serve agentapi.TopologyMethod.
 	Probe(ctx context.Context) (agentapi.Topology, error)
 	// WaitForEnd follows a successful Probe. It returns when the connection breaks, when the node asks for a

@@ -15,7 +15,7 @@ const version5AttemptTimeout = maxArrivalDelay / 2
 
 // probeWithExport probes a node of format version 5 with an empty request, which passes its admission.
 func (s *grpcSession) probeWithExport(ctx context.Context) (agentapi.Topology, error) {
-	switch result := s.Export(ctx, nil, 0); {
+	switch result := s.Export(ctx, Payload{}, 0); {
 	case result.Outcome == Acknowledged:
 		return agentapi.Topology{IsAvailable: true}, nil
 	case result.RetryDelay > 0 && !otlp.IsDenial(status.Convert(result.Err)):

@@ -10,6 +10,10 @@ import (
 // TopologyMethod is the gRPC method that answers a TopologyRequest with a Topology. Package codec encodes both.
 const TopologyMethod = "/flowdedup.agent.v1.Cluster/GetTopology"
 
+// FrameMethod is the gRPC method that takes a frame of package frame in place of an OTLP request. Its response is the
+// frame's receipt after its size as a varint, and then the ExportTraceServiceResponse.
+const FrameMethod = "/flowdedup.agent.v1.Cluster/ExportFrame"
+
 // Times in headers are cluster time in Unix milliseconds.
 const (
 	// DeadlineHeader has the latest arrival time with which a node may save a gRPC request.
@@ -37,6 +41,9 @@ type Topology struct {
 	IsOverloaded bool
 	// Nodes is a random sample of the live members that do not drain, from the agent's zone and from the others.
 	Nodes []Node
+	// FrameVersion is that of the frames that the node takes, or zero. TagKeys then has the cluster's current ones.
+	FrameVersion int
+	TagKeys      []string
 }
 
 // Node is a member of the cluster.

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -100,11 +101,15 @@ func (d *Directory) GetTopology(request TopologyRequest, isAccepting bool) Topol
 			otherZones = append(otherZones, node)
 		}
 	}
-	return Topology{
+	topology := Topology{
 		ClusterID: state.ClusterID, Time: d.view.GetTime(), Window: state.Settings.Window,
 		Self: d.self, IsAvailable: isAccepting && isAvailable(d.self.ID),
 		Nodes: slices.Concat(drawSample(sameZone, sampleSize), drawSample(otherZones, sampleSize)),
 	}
+	if offersFrames(state) {
+		topology.FrameVersion, topology.TagKeys = frame.Version, state.Identity.GetRules(topology.Time).TagKeys
+	}
+	return topology
 }
 
 // drawSample reorders elements, and returns up to count random ones.

@@ -44,7 +44,7 @@ func findLimitCause(t *testing.T, nodeCount uint64, getSpan func(request uint64)
 			_, err := new(otlp.Scanner).Scan(request, model.EpochRules{Current: &model.IdentityRules{}}, &batch)
 			require.NoError(t, err)
 		}
-		meters[previous.trace%nodeCount].RecordRequest(request, &batch)
+		meters[previous.trace%nodeCount].RecordRequest(len(request), &batch)
 		if time.Sleep(time.Second / requestRate); number%requestRate == requestRate-1 {
 			report := quota.Report{Services: map[string]*quota.Usage{}}
 			for _, meter := range meters {

@@ -71,7 +71,7 @@ func TestHostsWithAConstantTraceIDEachAreCounted(t *testing.T) {
 			}
 			countRepeated := func(roundCount int) int {
 				for _, batch := range slices.Repeat(batches, roundCount) {
-					meter.RecordRequest(nil, batch)
+					meter.RecordRequest(0, batch)
 				}
 				return int(takeRates(meter)["flood"][quota.RepeatedSpans])
 			}
@@ -149,7 +149,7 @@ func TestOneTraceOfHundredsOfServicesIsLimited(t *testing.T) {
 		acceptedCount := 0
 		runPolicy(meter, new(quota.Policy), 60, func(tick int) {
 			for _, batch := range batches[tick%10*serviceCount/10:][:serviceCount/10] {
-				if meter.RecordRequest(nil, batch).HasOthers {
+				if meter.RecordRequest(0, batch).HasOthers {
 					acceptedCount += spanCount
 				}
 			}

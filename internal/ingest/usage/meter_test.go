@@ -75,7 +75,7 @@ func scanRequest(t *testing.T, request []byte) *summary.Batch {
 
 func recordSpans(t *testing.T, meter *Meter, spans ...testSpan) Rejection {
 	request := encodeSpans(t, spans...)
-	return meter.RecordRequest(request, scanRequest(t, request))
+	return meter.RecordRequest(len(request), scanRequest(t, request))
 }
 
 // takeReport models a store that writes as many bytes as meter has estimated.
@@ -278,7 +278,7 @@ func BenchmarkRecordRequest(b *testing.B) {
 		batch.EndRun()
 	}
 	for index := 0; b.Loop(); index++ {
-		meter.RecordRequest(nil, &batches[index%len(batches)])
+		meter.RecordRequest(0, &batches[index%len(batches)])
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestSpanCount), "ns/span")
 }

@@ -9,7 +9,6 @@ import (
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/admission"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
@@ -49,14 +48,14 @@ type Rejection struct {
 	HasOthers bool
 }
 
-// RecordRequest measures an uncompressed request, whose scan has filled batch.
-func (m *Meter) RecordRequest(request []byte, batch *summary.Batch) (rejection Rejection) {
-	limits, sizes := m.view.GetState().ServiceLimits, measureServices(request, batch)
+// RecordRequest measures a request of requestSize bytes without compression, whose scan has filled batch.
+func (m *Meter) RecordRequest(requestSize int, batch *summary.Batch) (rejection Rejection) {
+	limits := m.view.GetState().ServiceLimits
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.requestNumber++
 	offers := m.measureBatch(batch, m.offeredLabels)
-	m.setOfferSizes(len(request), sizes)
+	m.setOfferSizes(requestSize, batch)
 	for index := range offers {
 		offered := &offers[index]
 		offered.chargeService()
@@ -111,30 +110,14 @@ func (m *Meter) recordRejectedSpans(batch *summary.Batch, rejection *Rejection) 
 	}
 }
 
-// measureServices returns the bytes of each service in request, or nil if there is only one.
-func measureServices(request []byte, batch *summary.Batch) (sizes map[string]int) {
-	if len(batch.Services) > 1 {
-		sizes = map[string]int{}
-		otlp.VisitResources(request, func(serviceName, field []byte) {
-			sizes[quota.NormalizeName(string(serviceName))] += len(field)
-		})
+// setOfferSizes requires mutex. A single service also gets the bytes of resources without accepted spans.
+func (m *Meter) setOfferSizes(requestSize int, batch *summary.Batch) {
+	if len(m.offers) == 1 {
+		m.offers[0].size = requestSize
+		return
 	}
-	return sizes
-}
-
-// setOfferSizes takes the result of measureServices. It requires mutex.
-func (m *Meter) setOfferSizes(requestSize int, sizes map[string]int) {
-	remainder := &m.offers[0] // The shared quota gets the bytes of all names without an offer.
-	for index := range m.offers {
-		offered := &m.offers[index]
-		offered.size = sizes[offered.name]
-		requestSize -= offered.size
-		if offered.name == quota.SharedQuotaName {
-			remainder = offered
-		}
-	}
-	if sizes == nil || remainder.name == quota.SharedQuotaName {
-		remainder.size += requestSize
+	for index, described := range batch.Services {
+		m.findOffer(m.getService(described)).size += batch.ServiceSizes[index]
 	}
 }
 

@@ -101,6 +101,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error) `kong:"-"`
 	// Sender replaces the OTLP client.
 	Sender Sender `kong:"-"`
+	// OpenSender, if not nil, replaces it too. It also returns the function that closes the Sender.
+	OpenSender func(ctx context.Context, connectionCount int) (Sender, func(), error) `kong:"-"`
 	// OnSample is called once a second during the run and once at its end, never concurrently.
 	OnSample func(Sample) `kong:"-"`
 	// OnAcknowledgement is called concurrently, once for each acknowledged request.

@@ -66,7 +66,7 @@ func (g *Generator) GetSummary() Summary { return g.statistics.getSummary() }
 // early without an error, and leaves a History that can be verified. Run fails if the server rejects a request
 // permanently. It must be called at most once.
 func (g *Generator) Run(ctx context.Context) error {
-	sender, closeSender, err := openSender(g.config, g.connectionCount)
+	sender, closeSender, err := openSender(ctx, g.config, g.connectionCount)
 	if err != nil {
 		return err
 	}

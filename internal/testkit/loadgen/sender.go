@@ -66,10 +66,12 @@ func (f SenderFunc) Send(ctx context.Context, connection int, body []byte) Respo
 }
 
 // openSender returns the Sender that config selects and a function that closes its connections.
-func openSender(config *Config, connectionCount int) (Sender, func(), error) {
+func openSender(ctx context.Context, config *Config, connectionCount int) (Sender, func(), error) {
 	switch {
 	case config.Sender != nil:
 		return config.Sender, func() {}, nil
+	case config.OpenSender != nil:
+		return config.OpenSender(ctx, connectionCount)
 	case config.Protocol == ProtocolGRPC:
 		sender, err := newGRPCSender(config, connectionCount)
 		return sender, sender.closeConnections, err

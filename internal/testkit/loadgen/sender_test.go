@@ -24,7 +24,7 @@ import (
 
 func sendEmptyRequest(t *testing.T, config Config) Response {
 	config.applyDefaults()
-	sender, closeSender, err := openSender(&config, 1)
+	sender, closeSender, err := openSender(t.Context(), &config, 1)
 	require.NoError(t, err)
 	defer closeSender()
 	response := sender.Send(t.Context(), 0, []byte{})

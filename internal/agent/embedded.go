@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"flowdedup/internal/ingest"
+	"flowdedup/internal/otlp/summary"
+)
+
+// Embedded is an agent without listeners and without a spool, of which one process can run many.
+type Embedded struct{ agent *agent }
+
+// NewEmbedded returns an agent that connects once Run is called.
+func NewEmbedded(config Config) Embedded { return Embedded{newAgent(config)} }
+
+// Run keeps the connections to the nodes until ctx ends.
+func (e Embedded) Run(ctx context.Context) { e.agent.pool.Run(ctx) }
+
+// CheckReadiness returns nil while a connected node accepts spans.
+func (e Embedded) CheckReadiness() error { return e.agent.pool.CheckReadiness() }
+
+// Export handles an uncompressed request of a client that waits until ctx ends. It has the errors of ForwardRequest.
+func (e Embedded) Export(ctx context.Context, data []byte) (ingest.Acknowledgement, error) {
+	request := ingest.ForwardedRequest{StartedAt: time.Now(), IsAbandoned: func() bool { return ctx.Err() != nil }}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		request.Timeout = time.Until(deadline)
+	}
+	var batch summary.Batch
+	result, err := e.agent.EncodeRequest(data, &batch)
+	if err != nil {
+		return ingest.Acknowledgement{}, err
+	}
+	request.SetContent(data, result, &batch)
+	return e.agent.ForwardRequest(ctx, request)
+}

@@ -1,0 +1,65 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/otlp/frame"
+)
+
+// frameSession is the state with which a grpcSession sends frames.
+type frameSession struct {
+	frame.Session
+	isOffered atomic.Bool
+	// hasFailed is true once the connection has turned out to lead to several nodes, or a node has not understood a frame.
+	hasFailed atomic.Bool
+}
+
+func (f *frameSession) isUsable() bool { return f.isOffered.Load() && !f.hasFailed.Load() }
+
+// updateFrameOffer follows each topology.
+func (s *grpcSession) updateFrameOffer(topology agentapi.Topology) {
+	if topology.FrameVersion == frame.Version {
+		s.config.Encoder.SetTagKeys(topology.TagKeys)
+	}
+	s.frames.isOffered.Store(topology.FrameVersion == frame.Version)
+}
+
+// exportFrame returns false if the node has not saved encoded, and may accept its request as OTLP.
+func (s *grpcSession) exportFrame(ctx context.Context, encoded *frame.Frame) (result Result, isFinal bool) {
+	message := s.frames.BuildMessage(encoded)
+	result = s.sendMessage(ctx, message)
+	if status.Code(result.Err) == codes.FailedPrecondition {
+		s.frames.DiscardIDs(message)
+		result = s.sendMessage(ctx, frame.BuildCompleteMessage(encoded))
+	}
+	if result.Outcome == Rejected || status.Code(result.Err) == codes.Unimplemented {
+		s.stopFrames(result.Err)
+		return result, false
+	}
+	return result, true
+}
+
+func (s *grpcSession) sendMessage(ctx context.Context, message frame.Message) Result {
+	buffers := mem.BufferSlice{mem.SliceBuffer(message.Header), mem.SliceBuffer(message.Record)}
+	return s.invoke(ctx, agentapi.FrameMethod, buffers, func(response []byte) []byte {
+		receipt, size := protowire.ConsumeBytes(response)
+		if err := errors.Join(protowire.ParseError(size), s.frames.AddReceipt(message, receipt)); err != nil {
+			s.stopFrames(err)
+		}
+		return response[max(size, 0):]
+	})
+}
+
+func (s *grpcSession) stopFrames(cause error) {
+	if !s.frames.hasFailed.Swap(true) {
+		s.config.Logger.Info("sending OTLP instead of frames on a connection", "address", s.client.Target(), "cause", cause)
+	}
+}
