@@ -131,85 +131,13 @@ func TestGeneratedRequestsSurviveEncodingInEveryFieldOrder(t *testing.T) {
 	}
 }
 
-// spanVariations draws spans of a few shapes, in which each kind of field varies in each way.
-type spanVariations struct{ *rand.Rand }
-
-func (v spanVariations) drawText() string {
-	return [...]string{
-		"constant", fmt.Sprintf("id-%07x-%x", v.Uint32()>>4, v.Uint32()>>28), fmt.Sprint(v.IntN(2000)), "", "#", "\xff",
-		fmt.Sprintf("%040X", v.Uint64()), fmt.Sprintf("%070x", v.Uint64()), strings.Repeat("x", 100+v.IntN(40)),
-	}[v.IntN(9)]
-}
-
-// selectField returns usual, except for one in 30 calls.
-func (v spanVariations) selectField(usual []byte, others ...[]byte) []byte {
-	if v.IntN(30) > 0 {
-		return usual
-	}
-	return others[v.IntN(len(others))]
-}
-
-func (v spanVariations) drawSpan() []byte {
-	text, start := EncodeString(1, v.drawText()), v.Uint64()>>v.IntN(64)
-	event := func(attribute []byte) []byte {
-		return EncodeField(11, EncodeFixed64(1, start+uint64(v.IntN(9000))-99), EncodeString(2, "event"), attribute)
-	}
-	return EncodeSpan(uint64(v.IntN(40)), uint64(v.IntN(300)),
-		v.selectField(nil, EncodeString(3, v.drawText())),
-		v.selectField(EncodeField(4, []byte{0, 0, 0, 0, 0, 0, 0, byte(v.IntN(256))}),
-			nil, EncodeField(4), EncodeString(4, "x")),
-		v.selectField(EncodeString(5, fmt.Sprint("name ", v.IntN(4))), EncodeString(5, fmt.Sprint("name ", v.Int()))),
-		v.selectField(EncodeVarint(6, 2), EncodeVarint(6, 3)),
-		EncodeFixed64(7, start), v.selectField(EncodeFixed64(8, start+v.Uint64()>>v.IntN(64)), nil),
-		EncodeAttribute(9, "id", v.selectField(EncodeString(1, fmt.Sprintf("%05x-%033x", v.IntN(1<<20), v.Uint64())), text)),
-		EncodeAttribute(9, "size", v.selectField(EncodeVarint(3, uint64(v.IntN(300))), EncodeNestedValue(3), nil)),
-		EncodeAttribute(9, "a", v.selectField(EncodeString(1, "200"), EncodeString(1, "500"), text)),
-		v.selectField(EncodeAttribute(9, "long", EncodeString(1, strings.Repeat("y", 130+v.IntN(2)))),
-			EncodeAttribute(9, "b", text), EncodeAttribute(9, "long", EncodeString(1, strings.Repeat("z", 3000)))),
-		v.selectField(event(nil), event(EncodeAttribute(3, "detail", text)), bytes.Repeat(event(nil), 14)),
-		v.selectField(nil, encodeLink(uint64(v.IntN(50))), bytes.Repeat(encodeLink(7), 200), EncodeString(99, v.drawText())),
-		v.selectField(EncodeField(15), EncodeField(15, EncodeString(2, v.drawText()), EncodeVarint(3, uint64(v.IntN(3))))))
-}
-
-func (v spanVariations) drawRequest() (request []byte) {
-	for range v.IntN(4) {
-		resource := EncodeResource(fmt.Sprint("service ", v.IntN(3)), v.selectField(nil,
-			EncodeAttribute(1, "a", EncodeString(1, "resource")), EncodeAttribute(1, "b", EncodeString(1, v.drawText()))))
-		for range v.IntN(3) {
-			scope := v.selectField(nil, EncodeField(1, EncodeString(1, v.drawText())), EncodeString(3, "url"))
-			for range v.IntN(12) {
-				scope = append(scope, v.drawSpan()...)
-			}
-			resource = append(resource, EncodeField(2, scope)...)
-		}
-		request = append(request, EncodeField(1, resource, v.selectField(nil, EncodeString(3, "url")))...)
-	}
-	return request
-}
-
-func newVariationRules() model.EpochRules {
-	rules := newRules("a", "b", otlp.StatusCodeKey)
-	rules.Current.NameRules = []model.NameRule{
-		{Service: "service 1", Pattern: `\d+`, Replacement: "N"}, {Pattern: "^name 3$", IsIgnored: true},
-	}
-	return rules
-}
-
-// reverseIfValid returns request in pdata's field order, if pdata accepts it.
-func reverseIfValid(t testing.TB, request []byte) []byte {
-	if _, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request); err != nil {
-		return request
-	}
-	return remarshalWithPdata(t, request)
-}
-
 func TestVaryingAndDamagedRequestsSurviveEncoding(t *testing.T) {
 	for seed := range uint64(12) {
-		log, variations := newColumnLog(newVariationRules()), spanVariations{rand.New(rand.NewPCG(seed, 1))}
+		log, variations := newColumnLog(NewVariationRules()), SpanVariations{Rand: rand.New(rand.NewPCG(seed, 1))}
 		for range 60 {
-			request := variations.drawRequest()
+			request := variations.DrawRequest()
 			if seed%2 == 1 {
-				request = reverseIfValid(t, request)
+				request = ReverseIfValid(t, request)
 			}
 			log.checkRequest(t, request)
 			for range min(len(request), 4) {
@@ -232,13 +160,13 @@ func TestEveryEditedByteOfAKnownSpanIsValidated(t *testing.T) {
 			EncodeField(11, EncodeVarint(4, number))))
 	}
 	keepOrder := func(_ testing.TB, request []byte) []byte { return request }
-	for _, reorder := range []func(testing.TB, []byte) []byte{reverseIfValid, keepOrder} {
+	for _, reorder := range []func(testing.TB, []byte) []byte{ReverseIfValid, keepOrder} {
 		request := reorder(t, encode(200))
 		for offset, original := range request {
 			if original == 'x' {
 				continue
 			}
-			log := newColumnLog(newVariationRules())
+			log := newColumnLog(NewVariationRules())
 			for number := range uint64(4) {
 				log.checkRequest(t, reorder(t, encode(130+number)))
 			}
@@ -253,15 +181,15 @@ func TestEveryEditedByteOfAKnownSpanIsValidated(t *testing.T) {
 
 // FuzzEncode encodes the second request with the templates of the first.
 func FuzzEncode(f *testing.F) {
-	variations := spanVariations{rand.New(rand.NewPCG(1, 2))}
+	variations := SpanVariations{Rand: rand.New(rand.NewPCG(1, 2))}
 	for range 8 {
-		first, second := EncodeRequest(variations.drawSpan(), variations.drawSpan()), EncodeRequest(variations.drawSpan())
+		first, second := EncodeRequest(variations.DrawSpan(), variations.DrawSpan()), EncodeRequest(variations.DrawSpan())
 		f.Add(first, second)
-		f.Add(reverseIfValid(f, first), reverseIfValid(f, second))
+		f.Add(ReverseIfValid(f, first), ReverseIfValid(f, second))
 	}
-	f.Add(transcodeDocument(f, completeDocument), remarshalWithPdata(f, transcodeDocument(f, completeDocument)))
+	f.Add(transcodeDocument(f, completeDocument), RemarshalWithPdata(f, transcodeDocument(f, completeDocument)))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		log := newColumnLog(newVariationRules())
+		log := newColumnLog(NewVariationRules())
 		for _, request := range [][]byte{first, first, second, first, second} {
 			_, fragments := log.checkRequest(t, request)
 			expected, expectedError := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
@@ -274,10 +202,10 @@ func FuzzEncode(f *testing.F) {
 }
 
 func TestDamagedColumnsAndDefinitionsNeverPanic(t *testing.T) {
-	log, variations := newColumnLog(newVariationRules()), spanVariations{rand.New(rand.NewPCG(1, 3))}
+	log, variations := newColumnLog(NewVariationRules()), SpanVariations{Rand: rand.New(rand.NewPCG(1, 3))}
 	failureCount := 0
 	for range 60 {
-		record, _ := log.checkRequest(t, variations.drawRequest())
+		record, _ := log.checkRequest(t, variations.DrawRequest())
 		for range 100 {
 			damaged, entry := slices.Clip(slices.Clone(record)), log.entries[variations.IntN(40)]
 			damaged[variations.IntN(len(damaged))] ^= 1 << variations.IntN(8)
@@ -300,14 +228,14 @@ func TestDamagedColumnsAndDefinitionsNeverPanic(t *testing.T) {
 }
 
 func TestConcurrentScansShareOneDictionary(t *testing.T) {
-	dictionary := new(otlp.Dictionaries).GetDictionary(newVariationRules())
+	dictionary := new(otlp.Dictionaries).GetDictionary(NewVariationRules())
 	var scans sync.WaitGroup
 	for seed := range uint64(4) {
-		log, variations := newColumnLog(newVariationRules()), spanVariations{rand.New(rand.NewPCG(seed, 4))}
+		log, variations := newColumnLog(NewVariationRules()), SpanVariations{Rand: rand.New(rand.NewPCG(seed, 4))}
 		log.dictionary = dictionary
 		scans.Go(func() {
 			for range 50 {
-				log.checkRequest(t, variations.drawRequest())
+				log.checkRequest(t, variations.DrawRequest())
 			}
 		})
 	}

@@ -30,12 +30,12 @@ func FuzzScan(f *testing.F) {
 		f.Add(request)
 	}
 	for _, span := range listRejectedSpans() {
-		f.Add(EncodeRequest(span, EncodeSpan(2, 2, encodeLink(1))))
+		f.Add(EncodeRequest(span, EncodeSpan(2, 2, EncodeLink(1))))
 	}
 	f.Add(encodeTagged(EncodeNestedValue(otlp.MaxNesting)))
 	f.Add(EncodeField(1, EncodeField(1000, EncodeSpan(1, 1))))
 	f.Add(transcodeDocument(f, completeDocument))
-	f.Add(remarshalWithPdata(f, transcodeDocument(f, completeDocument)))
+	f.Add(RemarshalWithPdata(f, transcodeDocument(f, completeDocument)))
 	var scanner otlp.Scanner
 	rules := newRules("a", "b", otlp.StatusCodeKey)
 	f.Fuzz(func(t *testing.T, request []byte) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
@@ -45,16 +44,11 @@ func scanSpans(t testing.TB, request []byte, rules model.EpochRules) []scannedSp
 	return decodeBatch(&batch)
 }
 
-func encodeLink(traceNumber uint64) []byte {
-	target := NewTraceID(traceNumber)
-	return EncodeField(13, EncodeField(1, target[:]))
-}
-
 func TestScanSummarizesSpansAndLinks(t *testing.T) {
 	request := EncodeRequest(
 		EncodeSpan(1, 10, EncodeFixed64(7, 100), EncodeFixed64(8, 250_100), EncodeField(4, make([]byte, 8))),
 		EncodeSpan(1, 11, EncodeString(4, "\x00\x00\x00\x00\x00\x00\x00\x0a"), EncodeField(15, EncodeVarint(3, 2)),
-			encodeLink(2), encodeLink(1), encodeLink(0), EncodeField(13)),
+			EncodeLink(2), EncodeLink(1), EncodeLink(0), EncodeField(13)),
 		EncodeSpan(3, 12, EncodeVarint(6, 5), EncodeFixed64(7, 350), EncodeFixed64(8, 100)))
 	var batch summary.Batch
 	result, err := new(otlp.Scanner).Scan(request, newRules(), &batch)
@@ -83,19 +77,11 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 	require.Equal(t, []model.TraceID{NewTraceID(2)}, targets)
 }
 
-func remarshalWithPdata(t testing.TB, request []byte) []byte {
-	traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(request)
-	require.NoError(t, err)
-	request, err = new(ptrace.ProtoMarshaler).MarshalTraces(traces)
-	require.NoError(t, err)
-	return request
-}
-
 func TestSummariesDoNotDependOnTheFieldOrder(t *testing.T) {
 	for _, encoder := range []string{loadgen.EncoderGo, loadgen.EncoderJavaScript} {
 		for _, request := range GenerateRequests(t, loadgen.Config{Encoder: encoder, Profile: loadgen.ProfileDemo}, 2) {
 			require.Equal(t, scanSpans(t, request, newDefaultRules()),
-				scanSpans(t, remarshalWithPdata(t, request), newDefaultRules()))
+				scanSpans(t, RemarshalWithPdata(t, request), newDefaultRules()))
 		}
 	}
 }
@@ -108,7 +94,7 @@ func listRejectedSpans() map[string][]byte {
 		"invalid trace ID":         EncodeField(2),
 		"span_id is not 8 bytes":   EncodeSpan(1, 1, EncodeString(2, "123456789")),
 		"parent_span_id":           EncodeSpan(1, 1, EncodeString(4, "123")),
-		"link: its trace_id":       EncodeSpan(1, 1, encodeLink(2), EncodeField(13, EncodeString(1, "short"))),
+		"link: its trace_id":       EncodeSpan(1, 1, EncodeLink(2), EncodeField(13, EncodeString(1, "short"))),
 		"span_id has the wrong":    EncodeSpan(1, 1, EncodeField(13, EncodeString(2, "short"))),
 	}
 }

@@ -87,6 +87,9 @@ func (e *Encoder) EncodeRequest(request []byte, batch *summary.Batch) (result Re
 	if err != nil || len(masked) == 0 || &masked[0] == &request[0] {
 		return finishResult(result), err
 	}
+	if result.Frame != nil {
+		bufferpool.Put(result.Frame.record)
+	}
 	result.MaskedRequest = masked
 	result.ScanResult, result.Frame, err = e.scanRequest(masked, batch)
 	return finishResult(result), err

@@ -1,0 +1,209 @@
+package frame
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/otlp/otlptest"
+)
+
+// frameParts is a frame without its compression and its sizes, so that an edit reaches the rules behind those.
+type frameParts struct {
+	header, ids []byte
+	// definitions has the role and the content of each. columns ends with the literals.
+	definitions, columns [][]byte
+}
+
+func decompressBlock(t testing.TB, block []byte) []byte {
+	if len(block) == 0 {
+		return nil
+	}
+	content, err := s2.Decode(nil, block)
+	require.NoError(t, err)
+	return content
+}
+
+func compressBlock(content []byte) []byte {
+	if len(content) == 0 {
+		return nil
+	}
+	return s2.Encode(nil, content)
+}
+
+func splitMessage(t testing.TB, message Message) (parts frameParts) {
+	header, idsEnd := slices.Clone(message.Header), headerSize+idSize*int(decodeEntryID(message.Header[entryCountOffset:], 0))
+	parts.header, parts.ids = header[:headerSize:headerSize], header[headerSize:idsEnd:idsEnd]
+	for rest := decompressBlock(t, header[idsEnd:]); len(rest) > 0; {
+		content, size := protowire.ConsumeBytes(rest[1:])
+		parts.definitions, rest = append(parts.definitions, slices.Concat(rest[:1], content)), rest[1+size:]
+	}
+	rest := message.Record[4:]
+	var sizes [6]uint64
+	for index := range sizes {
+		var prefixSize int
+		sizes[index], prefixSize = binary.Uvarint(rest)
+		rest = rest[prefixSize:]
+	}
+	for _, size := range sizes {
+		parts.columns, rest = append(parts.columns, slices.Clone(rest[:size])), rest[size:]
+	}
+	parts.columns = append(parts.columns, decompressBlock(t, rest))
+	return parts
+}
+
+func (p *frameParts) joinFrame() []byte {
+	var definitions []byte
+	for _, definition := range p.definitions {
+		roleSize := min(1, len(definition))
+		definitions = protowire.AppendBytes(append(definitions, definition[:roleSize]...), definition[roleSize:])
+	}
+	definitions = compressBlock(definitions)
+	frame := slices.Concat(p.header, p.ids, definitions, make([]byte, 4))
+	binary.LittleEndian.PutUint32(frame[definitionsSizeOffset:], uint32(len(definitions)))
+	for _, column := range p.columns[:6] {
+		frame = binary.AppendUvarint(frame, uint64(len(column)))
+	}
+	return slices.Concat(frame, slices.Concat(p.columns[:6]...), compressBlock(p.columns[6]))
+}
+
+const editSize = 5
+
+// applyEdit interprets edit as a part, an operation, an offset of two bytes and a value.
+func (p *frameParts) applyEdit(edit []byte) {
+	part, offset := &p.ids, int(binary.LittleEndian.Uint16(edit[2:]))
+	switch selector := int(edit[0]); {
+	case selector < 128 && len(p.definitions) > 0:
+		part = &p.definitions[selector%len(p.definitions)]
+		if selector%2 == 0 {
+			offset %= 48 // A template starts with its parts.
+		}
+	case selector < 250:
+		part = &p.columns[selector%len(p.columns)]
+	}
+	if len(*part) == 0 {
+		*part = []byte{edit[4]}
+		return
+	}
+	switch offset %= len(*part); edit[1] % 8 {
+	case 0:
+		*part = slices.Insert(*part, offset, edit[4])
+	case 1:
+		*part = slices.Delete(*part, offset, offset+1)
+	case 2:
+		clear((*part)[offset:min(offset+16, len(*part))])
+	case 3:
+		(*part)[offset] = edit[4]
+	case 4, 5:
+		(*part)[offset] += edit[4]%5 - 2
+	default:
+		(*part)[offset] ^= 1 << (edit[4] % 8)
+	}
+}
+
+// buildSeedMessage returns a message of an agent that has learned templates, and has sent some of them.
+func buildSeedMessage(t testing.TB, seed uint64) (*testAgent, Message) {
+	agent := newTestNode(otlptest.NewVariationRules(), 0).newAgent(nil)
+	variations := otlptest.SpanVariations{Rand: rand.New(rand.NewPCG(seed, 2))}
+	var frame *Frame
+	for _, spanCount := range []int{40, 3, 2} {
+		request := drawValidRequest(variations, spanCount)
+		if seed%2 == 1 {
+			request = otlptest.ReverseIfValid(t, request)
+		}
+		if frame != nil && seed%4 == 0 {
+			agent.sendFrame(t, frame)
+		}
+		frame = agent.encodeFrame(t, request)
+	}
+	return agent, agent.session.BuildMessage(frame)
+}
+
+// sendEditedMessage relies on the checks of receiveFrame.
+func sendEditedMessage(t testing.TB, node *testNode, message Message, edits []byte) (*receivedFrame, error) {
+	parts := splitMessage(t, message)
+	binary.LittleEndian.PutUint32(parts.header[requestSizeOffset:], 1<<16)
+	for ; len(edits) >= editSize; edits = edits[editSize:] {
+		parts.applyEdit(edits)
+	}
+	return node.receiveFrame(t, parts.joinFrame(), node.NewQuota())
+}
+
+func drawEdits(random *rand.Rand) []byte {
+	edits := make([]byte, editSize*(1+random.IntN(5)/2))
+	for index := range edits {
+		edits[index] = byte(random.Uint32())
+	}
+	return edits
+}
+
+func FuzzEditedFrames(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 3))
+	for seed := range uint8(32) {
+		f.Add(seed, drawEdits(random))
+	}
+	f.Fuzz(func(t *testing.T, seed uint8, edits []byte) {
+		agent, message := buildSeedMessage(t, uint64(seed))
+		_, _ = sendEditedMessage(t, agent.node, message, edits)
+		received, err := sendEditedMessage(t, agent.node, message, nil)
+		require.NoError(t, err)
+		require.NotNil(t, received.payload.Data, "an edited frame has harmed the original")
+	})
+}
+
+func TestEditedFramesAreSummarizedCorrectlyOrNotAtAll(t *testing.T) {
+	var malformedCount, declinedCount, summarizedCount int
+	for seed := range uint64(16) {
+		agent, message := buildSeedMessage(t, seed)
+		random := rand.New(rand.NewPCG(seed, 4))
+		for range 1000 {
+			switch received, err := sendEditedMessage(t, agent.node, message, drawEdits(random)); {
+			case err != nil:
+				require.ErrorContains(t, err, "malformed frame")
+				malformedCount++
+			case received.payload.Data == nil:
+				declinedCount++
+			default:
+				summarizedCount++
+			}
+		}
+	}
+	require.Greater(t, min(malformedCount, declinedCount, summarizedCount), 1000)
+}
+
+func FuzzRawFrames(f *testing.F) {
+	for seed := range uint64(4) {
+		_, message := buildSeedMessage(f, 1+seed*2)
+		frame := joinMessage(message)
+		f.Add(frame)
+		f.Add(frame[:len(frame)>>seed-1])
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		node := newTestNode(otlptest.NewVariationRules(), 0)
+		_, _ = node.receiveFrame(t, frame, node.NewQuota())
+	})
+}
+
+func TestFrameBeyondALimitGetsAnErrorThatNamesIt(t *testing.T) {
+	agent, message := buildSeedMessage(t, 1)
+	for expected, edit := range map[string]func(*frameParts){
+		"version is 2, expected 1":    func(p *frameParts) { p.header[0] = 2 },
+		"above the limit of 4194304":  func(p *frameParts) { p.header[requestSizeOffset+3] = 1 },
+		"above the limit of 8192":     func(p *frameParts) { p.header[entryCountOffset+1] = 0xff },
+		"exceed the limit of 4194304": func(p *frameParts) { p.definitions[0] = make([]byte, MaxRequestSize) },
+		"more than its request's":     func(p *frameParts) { p.columns[6] = make([]byte, 64<<20) },
+		"exceeds the declared size":   func(p *frameParts) { p.definitions[0] = append(p.definitions[0], make([]byte, 1<<20)...) },
+		"which its dictionary lacks":  func(p *frameParts) { p.ids[0] = 2 },
+		"that this node does not use": func(p *frameParts) { p.header[1] = 2 },
+	} {
+		parts := splitMessage(t, message)
+		edit(&parts)
+		_, err := agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
+		require.ErrorContains(t, err, expected)
+	}
+}
