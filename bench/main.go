@@ -26,7 +26,8 @@ type options struct {
 	Load        loadgen.Config          `embed:"" group:"Load"`
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
 	Cluster     clusterOptions          `embed:"" group:"Local cluster"`
-	Agents      bool                    `group:"Load" help:"Give each host its own agent in this process, which masks and sends frames."`
+
+	Agents bool `group:"Load" help:"Give each host its own agent, in this process."`
 
 	Reference bool `help:"The reference load: Collector-encoded gzip over TLS, default bucket and lookback."`
 

@@ -190,11 +190,18 @@ func TestTrafficThroughAgentsSurvivesAnUpgradeFromThePreviousRelease(t *testing.
 	paused.WaitUntilReady()
 	for _, node := range cluster.Nodes {
 		load.waitForAgents(load.agents...)
+		require.Zero(t, sumIngestMetric(cluster, "frames_total"))
 		node.Stop()
 		node.Argv[0] = harness.GetBinary(t)
 		node.Start()
 		node.WaitUntilReady()
 	}
+	harness.WaitUntil(t, func(context.Context) error {
+		if count := sumIngestMetric(cluster, "frames_total"); count < 40 {
+			return fmt.Errorf("the upgraded nodes have received %v frames", count)
+		}
+		return nil
+	})
 	load.waitForAgents(load.agents...)
 	load.requireNoClientError()
 	load.VerifyHistory()

@@ -20,7 +20,8 @@ import (
 type genCommand struct {
 	Load        loadgen.Config          `embed:"" group:"Load"`
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
-	Agents      bool                    `group:"Load" help:"Give each host its own agent in this process, which masks and sends frames."`
+
+	Agents bool `group:"Load" help:"Give each host its own agent, in this process."`
 
 	Verify bool          `group:"Verification" help:"Check P1 to P5 and the counts. Exit non-zero on a violation."`
 	Checks verify.Config `group:"Verification" embed:""`

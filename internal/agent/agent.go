@@ -1,8 +1,8 @@
 // Package agent runs on an application host, and passes its OTLP requests to the cluster.
 //
 // It receives with a node's receivers (package ingest), masks and encodes with package frame, and delivers through
-// package upstream. Without a spool it has no state: a request is answered only with the cluster's outcome, so the end of the process
-// loses nothing that it has acknowledged.
+// package upstream. Without a spool it has no state: a request is answered only with the cluster's outcome, so the
+// end of the process loses nothing that it has acknowledged.
 package agent
 
 import (

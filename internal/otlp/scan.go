@@ -222,11 +222,7 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 			if reader.tag == tagDeprecatedScopeSpans && message == resourceSpansMessage && !s.isLogged {
 				return ErrNeedsNormalization
 			}
-			if message.findField(reader.tag>>3) != nil {
-				contextSize += len(reader.getValue()) + minFieldOverhead
-			} else {
-				s.hasOmissions = true
-			}
+			contextSize += s.measureContextField(message, &reader)
 			if reader.tag == tagContainerHeader {
 				continue
 			}
@@ -250,6 +246,15 @@ func (s *scanState) scanChildren(message messageType, data []byte, childTag uint
 		}
 	}
 	return reader.getError()
+}
+
+// measureContextField takes a field of a container that is no child. An unknown one is omitted, and has no size.
+func (s *scanState) measureContextField(message messageType, reader *fieldReader) int {
+	if message.findField(reader.tag>>3) == nil {
+		s.hasOmissions = true
+		return 0
+	}
+	return len(reader.getValue()) + minFieldOverhead
 }
 
 // setResource passes the attributes of a valid resource to the labelers.

@@ -60,10 +60,15 @@ func (a *Agent) Start() {
 }
 
 // GetMetric returns the sum of the series of flowdedup_agent_NAME whose lines contain all of labels.
-func (a *Agent) GetMetric(name string, labels ...string) (sum float64) {
-	_, metrics := a.TryGet(a.t.Context(), "/metrics")
+func (a *Agent) GetMetric(name string, labels ...string) float64 {
+	return a.SumMetric("flowdedup_agent_"+name, labels...)
+}
+
+// SumMetric returns the sum of the series of name whose lines contain all of labels.
+func (n *Node) SumMetric(name string, labels ...string) (sum float64) {
+	_, metrics := n.TryGet(n.t.Context(), "/metrics")
 	for line := range strings.Lines(metrics) {
-		rest, isMatch := strings.CutPrefix(line, "flowdedup_agent_"+name)
+		rest, isMatch := strings.CutPrefix(line, name)
 		for _, label := range labels {
 			isMatch = isMatch && strings.Contains(rest, label)
 		}

@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/testkit/loadgen"
 )
@@ -39,7 +40,8 @@ func generateLoad(b *testing.B, config loadgen.Config) *benchmarkLoad {
 	config.Sender = loadgen.SenderFunc(func(_ context.Context, host int, body []byte) loadgen.Response {
 		mutex.Lock()
 		defer mutex.Unlock()
-		load.requests, load.hosts = append(load.requests, append(bytes.Clone(body), make([]byte, 64)...)[:len(body)]), append(load.hosts, host)
+		load.requests = append(load.requests, append(make([]byte, 0, len(body)+template.Padding), body...))
+		load.hosts = append(load.hosts, host)
 		if len(load.requests)*config.BatchSize >= spanCount {
 			cancel()
 		}
@@ -88,7 +90,9 @@ func (l *benchmarkLoad) measureFrames(b *testing.B) {
 		frames = append(frames, joinMessage(agent.session.BuildMessage(frame)))
 		requireSummarized(b, agent, frame)
 	}
-	input := Input{Rules: l.node.rules, Batch: new(summary.Batch), Quota: l.node.NewQuota(), Allocator: otlp.PoolAllocator{}}
+	input := Input{
+		Rules: l.node.rules, Batch: new(summary.Batch), Quota: l.node.NewQuota(), Allocator: otlp.PoolAllocator{},
+	}
 	l.measurePerSpan(b, frames, func(index int) error {
 		input.Frame = frames[index]
 		decoder, err := l.node.OpenFrame(input)
@@ -146,7 +150,8 @@ func (l *benchmarkLoad) measureSeparateMasking(b *testing.B) {
 }
 
 func BenchmarkFrames(b *testing.B) {
-	captures := []string{"../../../../shared/data/astronomy-oteltraces.zst", "../../../../shared/data/elastic-otel-demo.jsonl"}
+	const directory = "../../../../shared/data/"
+	captures := []string{directory + "astronomy-oteltraces.zst", directory + "elastic-otel-demo.jsonl"}
 	for _, variant := range []struct {
 		name   string
 		config loadgen.Config

@@ -177,7 +177,8 @@ func drawValidRequest(variations otlptest.SpanVariations, spanCount int) (reques
 			}
 		}
 		scope := otlptest.EncodeField(1, otlptest.EncodeString(1, string(rune('a'+variations.IntN(20)))))
-		request = append(request, otlptest.EncodeField(1, otlptest.EncodeResource("service "+string(rune('0'+variations.IntN(9)))),
+		resource := otlptest.EncodeResource("service " + string(rune('0'+variations.IntN(9))))
+		request = append(request, otlptest.EncodeField(1, resource,
 			otlptest.EncodeField(2, scope, spans), otlptest.EncodeField(2, spans))...)
 	}
 	return request

@@ -37,7 +37,8 @@ func compressBlock(content []byte) []byte {
 }
 
 func splitMessage(t testing.TB, message Message) (parts frameParts) {
-	header, idsEnd := slices.Clone(message.Header), headerSize+idSize*int(decodeEntryID(message.Header[entryCountOffset:], 0))
+	header := slices.Clone(message.Header)
+	idsEnd := headerSize + idSize*int(binary.LittleEndian.Uint16(header[entryCountOffset:]))
 	parts.header, parts.ids = header[:headerSize:headerSize], header[headerSize:idsEnd:idsEnd]
 	for rest := decompressBlock(t, header[idsEnd:]); len(rest) > 0; {
 		content, size := protowire.ConsumeBytes(rest[1:])
@@ -197,7 +198,9 @@ func TestFrameBeyondALimitGetsAnErrorThatNamesIt(t *testing.T) {
 		"above the limit of 8192":     func(p *frameParts) { p.header[entryCountOffset+1] = 0xff },
 		"exceed the limit of 4194304": func(p *frameParts) { p.definitions[0] = make([]byte, MaxRequestSize) },
 		"more than its request's":     func(p *frameParts) { p.columns[6] = make([]byte, 64<<20) },
-		"exceeds the declared size":   func(p *frameParts) { p.definitions[0] = append(p.definitions[0], make([]byte, 1<<20)...) },
+		"exceeds the declared size": func(p *frameParts) {
+			p.definitions[0] = append(p.definitions[0], make([]byte, 1<<20)...)
+		},
 		"which its dictionary lacks":  func(p *frameParts) { p.ids[0] = 2 },
 		"that this node does not use": func(p *frameParts) { p.header[1] = 2 },
 	} {
@@ -206,4 +209,30 @@ func TestFrameBeyondALimitGetsAnErrorThatNamesIt(t *testing.T) {
 		_, err := agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// Random edits seldom keep the sizes consistent, which these values need in order to reach their checks.
+func TestCraftedValuesThatAMatcherNeverReturnsAreDeclined(t *testing.T) {
+	agent := newTestNode(newDefaultRules(), 0).newAgent(nil)
+	var frame *Frame
+	for size := range 6 {
+		frame = agent.encodeFrame(t, otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, otlptest.EncodeFixed64(7, 1),
+			otlptest.EncodeFixed64(8, 2), otlptest.EncodeAttribute(9, "key", otlptest.EncodeField(1, make([]byte, size))))))
+	}
+	isSummarized := func(edit func(*frameParts)) bool {
+		parts := splitMessage(t, BuildCompleteMessage(frame))
+		binary.LittleEndian.PutUint32(parts.header[requestSizeOffset:], 1<<16)
+		edit(&parts)
+		received, err := agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
+		require.NoError(t, err)
+		return received.payload.Data != nil
+	}
+	for textSize := 100; textSize < 140; textSize++ {
+		// The attribute has 9 bytes beside the text, and a length of one byte.
+		require.Equal(t, textSize+9 < 128, isSummarized(func(p *frameParts) {
+			p.columns[6] = protowire.AppendBytes(nil, otlptest.EncodeField(1, make([]byte, textSize)))
+			p.columns[4] = binary.AppendUvarint(p.columns[4][:2], uint64(len(p.columns[6])))
+		}), textSize)
+	}
+	require.False(t, isSummarized(func(p *frameParts) { p.columns[3][15] = 1 }), "the template has no parent ID")
 }

@@ -46,7 +46,7 @@ func (c *maskingCheck) checkRequest(t *testing.T, request []byte) {
 		require.Nil(t, result.MaskedRequest)
 		c.keptCount++
 	} else {
-		require.Equal(t, string(expected), string(result.MaskedRequest))
+		require.Equal(t, expected, result.MaskedRequest)
 		c.maskedCount++
 	}
 	require.Equal(t, c.expectedReports, c.reports)
@@ -160,6 +160,22 @@ func TestMaskingOfVaryingTextsEqualsMaskRequest(t *testing.T) {
 		maskedTotal, keptTotal = maskedTotal+maskedCount, keptTotal+keptCount
 	}
 	require.Greater(t, min(maskedTotal, keptTotal), 1000)
+}
+
+func TestMaskingOfTheShortestNumbersAtEveryAlignmentEqualsMaskRequest(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 6))
+	for _, pattern := range []string{
+		"40NNNNNNNNNNN", "zX4NNNNNNNNNNNNXz", "zXX4NNNNNNNNNNNNXz", "z4111 NNNN NNNNNXz", "zX4NNN-1111-NNNNNXz",
+		"4NNN%2XNNNN%2XNNNN%2XNNNN", "4NNN%2BNNNN%2BNNNN%2BNNNN", "4NNN\u00a0NNNN\u00a0NNNN\u00a0NNNN",
+	} {
+		for _, position := range []int{0, 6} {
+			check := newMaskingCheck()
+			for range 1500 {
+				check.checkRequest(t, encodeWithText(position, fillPattern(random, pattern)))
+			}
+			require.True(t, position > 0 || check.maskedCount > 0, pattern)
+		}
+	}
 }
 
 func TestMaskingOfGeneratedRequestsEqualsMaskRequest(t *testing.T) {

@@ -45,7 +45,8 @@ func TestAgentsShareEntriesAndDefineEachOnce(t *testing.T) {
 func TestAgentDefinesItsEntriesAgainAfterAChangeOfRules(t *testing.T) {
 	node, variations := newTestNode(newDefaultRules(), 0), SpanVariations{Rand: rand.New(rand.NewPCG(1, 1))}
 	agent, rules := node.newAgent(nil), NewVariationRules()
-	for _, node.rules = range []model.EpochRules{node.rules, {Current: rules.Current, Previous: node.rules.Current}, rules} {
+	transition := model.EpochRules{Current: rules.Current, Previous: node.rules.Current}
+	for _, node.rules = range []model.EpochRules{node.rules, transition, rules} {
 		for range 3 {
 			require.NotNil(t, agent.checkRequest(t, drawValidRequest(variations, 10)))
 		}
