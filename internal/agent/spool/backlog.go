@@ -25,7 +25,7 @@ type Backlog struct {
 	entries []entry
 }
 
-// ListBacklogs returns the services that have files in directory, largest first.
+// ListBacklogs returns the services that have files in directory, largest first, and then by name.
 func ListBacklogs(disk vfs.FS, directory string) ([]*Backlog, error) {
 	entries, err := listEntries(disk, directory)
 	backlogs, backlogsByHash := []*Backlog{}, map[uint64]*Backlog{}
@@ -44,7 +44,9 @@ func ListBacklogs(disk vfs.FS, directory string) ([]*Backlog, error) {
 			}
 		}
 	}
-	slices.SortStableFunc(backlogs, func(first, second *Backlog) int { return cmp.Compare(second.Size, first.Size) })
+	slices.SortFunc(backlogs, func(first, second *Backlog) int {
+		return cmp.Or(cmp.Compare(second.Size, first.Size), cmp.Compare(first.Service, second.Service))
+	})
 	return backlogs, err
 }
 

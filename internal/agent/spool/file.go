@@ -27,7 +27,7 @@ const (
 	headerSize     = 22
 
 	maxServiceNameSize = 256
-	// fileNameFormat has the sequence number and the hash of the service's name.
+	// fileNameFormat has the request's sequence number and the hash of the service's name.
 	fileNameFormat = "%016x-%016x.request"
 	// blockSize is the unit in which a file counts against the limit, so that the limit also bounds their number.
 	blockSize = 4 << 10
@@ -44,6 +44,8 @@ type entry struct {
 	sequence, serviceHash uint64
 	// size is a multiple of blockSize.
 	size int64
+	// hasFailed is true if the latest replay's outcome was Failed.
+	hasFailed bool
 }
 
 func (e entry) getFileName() string { return fmt.Sprintf(fileNameFormat, e.sequence, e.serviceHash) }

@@ -11,7 +11,15 @@ import (
 // retryDelay is the mean pause of a service after a failed replay.
 const retryDelay = time.Second
 
-// queue has the files of one service. Its fields require Spool.mutex.
+// queueKey separates a service's failed files from its others, which would otherwise wait for a pause after each.
+type queueKey struct {
+	serviceHash uint64
+	hasFailed   bool
+}
+
+func (e entry) getQueueKey() queueKey { return queueKey{e.serviceHash, e.hasFailed} }
+
+// queue has the files of one queueKey. Its fields require Spool.mutex.
 type queue struct {
 	// entries has the files that are not being replayed, and activeCount is the number of the others.
 	entries     []entry
@@ -33,21 +41,26 @@ func (q *queue) isReady() bool {
 func (s *Spool) IsBlocked(service string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	q := s.queues[hashName(service)]
+	q := s.queues[queueKey{serviceHash: hashName(service)}]
 	return q != nil && q.isBlocked
 }
 
-func (s *Spool) enqueueEntry(added entry) {
+func (s *Spool) addEntry(added entry) {
 	s.entryCount.Add(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	q := s.queues[added.serviceHash]
+	s.listIfReady(s.enqueueEntry(added))
+}
+
+// enqueueEntry returns the queue to which it has appended added. It requires mutex.
+func (s *Spool) enqueueEntry(added entry) *queue {
+	q := s.queues[added.getQueueKey()]
 	if q == nil {
 		q = &queue{maxActiveCount: 1}
-		s.queues[added.serviceHash] = q
+		s.queues[added.getQueueKey()] = q
 	}
 	q.entries = append(q.entries, added)
-	s.listIfReady(q)
+	return q
 }
 
 // listIfReady requires mutex.
@@ -85,12 +98,12 @@ func (s *Spool) tryTakeEntry() (taken entry, isFound bool) {
 	return entry{}, false
 }
 
-// finishEntry forgets a file that is Delivered. It moves any other to the end of its queue, so that a file that always
-// fails holds up no other.
+// finishEntry forgets a file that is Delivered. It appends any other to the queue for its outcome, and pauses that.
 func (s *Spool) finishEntry(taken entry, outcome ReplayOutcome) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	q := s.queues[taken.serviceHash]
+	key := taken.getQueueKey()
+	q := s.queues[key]
 	q.activeCount--
 	q.isBlocked = outcome == Deferred
 	if outcome == Delivered {
@@ -98,17 +111,18 @@ func (s *Spool) finishEntry(taken entry, outcome ReplayOutcome) {
 		s.space.Add(taken.getServiceKey(), -taken.size)
 		q.maxActiveCount = min(q.maxActiveCount+1, maxServiceReplayCount)
 	} else {
-		q.entries, q.maxActiveCount = append(q.entries, taken), 1
-		s.pauseQueue(q)
+		taken.hasFailed = outcome == Failed
+		s.pauseQueue(s.enqueueEntry(taken))
 	}
 	if len(q.entries) == 0 && q.activeCount == 0 {
-		delete(s.queues, taken.serviceHash)
+		delete(s.queues, key)
 	}
 	s.listIfReady(q)
 }
 
 // pauseQueue requires mutex.
 func (s *Spool) pauseQueue(q *queue) {
+	q.maxActiveCount = 1
 	if q.isPaused {
 		return
 	}

@@ -1,8 +1,8 @@
 // Package spool keeps an agent's requests on disk until the cluster acknowledges them.
 //
 // Each file has one service's part of one request, so that a limit refuses it whole and delays no other service. A
-// file appears by a rename after its sync, and disappears only after its acknowledgement or by DropService. So the
-// directory is the whole state, and a restart needs no recovery.
+// file appears by a rename after its sync. The files of a request share a sequence number, and the last rename commits
+// them. They then disappear only after their acknowledgement or by DropService. So the directory is the whole state.
 package spool
 
 import (
@@ -57,8 +57,8 @@ type Spool struct {
 	readWarnings                         rate.Sometimes
 
 	mutex sync.Mutex
-	// queues has an element for each service with a file, by the hash of its name.
-	queues map[uint64]*queue
+	// queues has no empty element.
+	queues map[queueKey]*queue
 	// readyQueues has the queues from which a file may be replayed now, in their order of service.
 	readyQueues []*queue
 	hasReady    notify.Signal
@@ -83,7 +83,7 @@ func Open(config Config) (*Spool, error) {
 	}
 	s := &Spool{
 		config: config, lock: lock, space: fairshare.New(config.MaxSize, serviceShareFactor),
-		queues: map[uint64]*queue{}, hasReady: notify.NewSignal(), readWarnings: rate.Sometimes{Interval: time.Minute},
+		queues: map[queueKey]*queue{}, hasReady: notify.NewSignal(), readWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	if err := s.loadEntries(); err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -96,21 +96,38 @@ func Open(config Config) (*Spool, error) {
 func (s *Spool) Close() error { return s.lock.Close() }
 
 func (s *Spool) loadEntries() error {
-	disk, directory := s.config.Host.Disk, s.config.Directory
-	names, err := disk.List(directory)
-	for _, name := range names {
-		finalName, isTemporary := strings.CutSuffix(name, host.TemporarySuffix)
-		if _, isValid := parseFileName(finalName); isValid && isTemporary {
-			err = errors.Join(err, disk.Remove(disk.PathJoin(directory, name)))
-		}
+	if err := s.removeUncommittedRequests(); err != nil {
+		return err
 	}
-	entries, listError := listEntries(disk, directory)
+	entries, err := listEntries(s.config.Host.Disk, s.config.Directory)
 	for _, listed := range entries {
 		s.space.Add(listed.getServiceKey(), listed.size)
 		s.lastSequence.Store(listed.sequence)
-		s.enqueueEntry(listed)
+		s.addEntry(listed)
 	}
-	return errors.Join(err, listError)
+	return err
+}
+
+// removeUncommittedRequests removes all files of each request that has a temporary one.
+func (s *Spool) removeUncommittedRequests() error {
+	names, err := s.config.Host.Disk.List(s.config.Directory)
+	if err != nil {
+		return err
+	}
+	var entries []entry
+	isUncommitted := map[uint64]bool{}
+	for _, name := range names {
+		finalName, isTemporary := strings.CutSuffix(name, host.TemporarySuffix)
+		if listed, isValid := parseFileName(finalName); isValid {
+			entries = append(entries, listed)
+			isUncommitted[listed.sequence] = isUncommitted[listed.sequence] || isTemporary
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(listed entry) bool { return !isUncommitted[listed.sequence] })
+	if err := s.removeFinalFiles(entries); err != nil {
+		return err
+	}
+	return s.removeTemporaryFiles(entries)
 }
 
 func (s *Spool) registerMetrics() {
@@ -137,7 +154,7 @@ func (s *Spool) AddRequest(request []byte) error {
 		return err
 	}
 	for _, written := range parts {
-		s.enqueueEntry(written.entry)
+		s.addEntry(written.entry)
 		s.added.Inc()
 	}
 	return nil
@@ -145,20 +162,21 @@ func (s *Spool) AddRequest(request []byte) error {
 
 // divideRequest returns an encoded file for each service of request.
 func (s *Spool) divideRequest(request []byte) (parts []part) {
-	indexes := map[string]int{}
+	indexes := map[uint64]int{}
 	otlp.VisitResources(request, func(serviceName, field []byte) {
-		if index, isKnown := indexes[string(serviceName)]; isKnown {
+		serviceHash := hashName(string(serviceName))
+		if index, isKnown := indexes[serviceHash]; isKnown {
 			parts[index].data = append(parts[index].data, field...)
 			return
 		}
-		indexes[string(serviceName)] = len(parts)
+		indexes[serviceHash] = len(parts)
 		parts = append(parts, part{service: string(serviceName), data: slices.Clip(field)})
 	})
-	receivedAt := s.config.Host.Clock.GetWallTime()
+	sequence, receivedAt := s.lastSequence.Add(1), s.config.Host.Clock.GetWallTime()
 	for index := range parts {
 		p := &parts[index]
 		p.data = encodeFile(p.service, receivedAt, p.data)
-		p.entry = entry{s.lastSequence.Add(1), hashName(p.service), roundToBlocks(int64(len(p.data)))}
+		p.entry = entry{sequence: sequence, serviceHash: hashName(p.service), size: roundToBlocks(int64(len(p.data)))}
 	}
 	return parts
 }
@@ -186,7 +204,10 @@ func (s *Spool) writeParts(parts []part) error {
 	for index := 0; index < len(parts) && err == nil; index++ {
 		err = host.WriteTemporaryFile(disk, s.getPath(parts[index].entry), parts[index].data)
 	}
-	// The renames follow all writes, so that a full disk or a crash rarely finds a part of the request in place.
+	// No rename may survive a power loss without the temporary names that show the request to be uncommitted.
+	if err == nil && len(parts) > 1 {
+		err = host.SyncDirectory(disk, s.config.Directory)
+	}
 	renameCount := 0
 	for ; renameCount < len(parts) && err == nil; renameCount++ {
 		path := s.getPath(parts[renameCount].entry)
@@ -199,23 +220,28 @@ func (s *Spool) writeParts(parts []part) error {
 		return nil
 	}
 	s.releaseSpace(parts)
-	if s.removeParts(parts, renameCount) != nil {
+	entries := make([]entry, len(parts))
+	for index, p := range parts {
+		entries[index] = p.entry
+	}
+	if renameCount > 0 && s.removeFinalFiles(entries) != nil {
 		return fmt.Errorf("the agent cannot write to its spool: %w, and %w", err, ErrNotRemoved)
 	}
+	_ = s.removeTemporaryFiles(entries) // Open removes those that remain.
 	return fmt.Errorf("the agent cannot write to its spool: %w", err)
 }
 
-// removeParts fails only if one of the first renameCount parts may remain under its final name.
-func (s *Spool) removeParts(parts []part, renameCount int) (err error) {
-	disk := s.config.Host.Disk
-	for index, p := range parts {
-		_ = disk.Remove(s.getPath(p.entry) + host.TemporarySuffix) // Open removes one that remains.
-		if index < renameCount {
-			err = errors.Join(err, removeIfPresent(disk, s.getPath(p.entry)))
-		}
+// removeFinalFiles syncs the directory, so that removeTemporaryFiles cannot commit the rest of a request.
+func (s *Spool) removeFinalFiles(entries []entry) (err error) {
+	for _, removed := range entries {
+		err = errors.Join(err, removeIfPresent(s.config.Host.Disk, s.getPath(removed)))
 	}
-	if renameCount > 0 {
-		err = errors.Join(err, host.SyncDirectory(disk, s.config.Directory))
+	return errors.Join(err, host.SyncDirectory(s.config.Host.Disk, s.config.Directory))
+}
+
+func (s *Spool) removeTemporaryFiles(entries []entry) (err error) {
+	for _, removed := range entries {
+		err = errors.Join(err, removeIfPresent(s.config.Host.Disk, s.getPath(removed)+host.TemporarySuffix))
 	}
 	return err
 }

@@ -12,12 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	commonpb "go.opentelemetry.io/proto/otlp/common/v1"
 	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -192,4 +194,52 @@ func TestDamagedFileIsKeptUntilItIsDroppedAndDelaysNoOther(t *testing.T) {
 		require.Empty(t, f.replayFor(2*time.Second, ""))
 		require.Zero(t, f.space.GetUsedBytes())
 	})
+}
+
+func TestDamagedFilesDelayNoOtherFileOfTheirService(t *testing.T) {
+	runWithSpool(t, 1, func(t *testing.T, f *fixture) {
+		const damagedCount = 30
+		for range damagedCount {
+			require.NoError(t, f.AddRequest(buildRequest("a/damaged")))
+		}
+		for _, file := range f.machine.ListFiles() {
+			require.NoError(t, f.machine.FlipBit(file.Path, 40))
+		}
+		for _, name := range []string{"a/first", "a/second"} {
+			require.NoError(t, f.AddRequest(buildRequest(name)))
+			require.Equal(t, []string{name}, f.replayFor(retryDelay/4, ""))
+		}
+		require.Len(t, f.machine.ListFiles(), damagedCount)
+	})
+}
+
+func TestCrashAtAnyOperationKeepsAllOrNoneOfARequest(t *testing.T) {
+	names := []string{"a/1", "b/1", "c/1", "/1", otlp.UnknownService + "/1"}
+	for seed := range uint64(8) {
+		for crashIndex, isAdded := 0, false; !isAdded; crashIndex++ {
+			runWithSpool(t, seed, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.AddRequest(buildRequest("a/earlier")))
+				operationCount := 0
+				f.config.Host.Disk = errorfs.Wrap(f.config.Host.Disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if operationCount == crashIndex {
+						f.machine.Crash()
+					}
+					operationCount++
+					return nil
+				}))
+				require.NoError(t, f.AddRequest(buildRequest(names...)))
+				isAdded = operationCount <= crashIndex
+				if isAdded {
+					f.machine.Crash()
+				}
+				f.openSpool()
+				delivered, expected := f.replayFor(time.Minute, ""), []string{"a/earlier"}
+				if isAdded || len(delivered) > 1 {
+					expected = append(expected, names...)
+				}
+				require.ElementsMatch(t, expected, delivered, "seed %d, operation %d", seed, crashIndex)
+				require.Empty(t, f.machine.ListFiles())
+			})
+		}
+	}
 }
