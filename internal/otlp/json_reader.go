@@ -3,6 +3,7 @@ package otlp
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
 
@@ -100,7 +101,13 @@ func (r *jsonReader) resetDecoder(input []byte) *jsontext.Decoder {
 
 // newSyntaxError describes the first syntax error of a document that has one.
 func (r *jsonReader) newSyntaxError() error {
-	if err := r.resetDecoder(r.input).SkipValue(); err != nil {
+	err := r.resetDecoder(r.input).SkipValue()
+	// The path has the client's keys. The offset locates the error without it.
+	if syntaxError, hasPath := errors.AsType[*jsontext.SyntacticError](err); hasPath &&
+		countDigits(string(syntaxError.JSONPointer)) >= minCardDigitCount {
+		syntaxError.JSONPointer = ""
+	}
+	if err != nil {
 		return err
 	}
 	return fmt.Errorf("unexpected data after the request, which ends at offset %d", r.decoder.InputOffset())

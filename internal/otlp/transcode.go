@@ -99,7 +99,7 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		}
 	}
 	if ignoredKey != "" && t.childCount == firstChild && t.warningEnd == 0 {
-		t.output = appendNote(t.output, formatIgnoredField(message, fmt.Sprintf("key %.80q", ignoredKey)))
+		t.output = appendNote(t.output, formatIgnoredField(message, "key "+quoteInput(ignoredKey, 80)))
 		t.warningEnd = len(t.output)
 	}
 	return nil

@@ -64,7 +64,7 @@ func (t *transcoder) appendPlaceholders(message messageType, spanCount int) {
 // recordInvalidValue follows the reading of text, which is no value of field.
 func (t *transcoder) recordInvalidValue(field *fieldSchema, text []byte) {
 	if t.hasInvalidValue = true; t.firstError == nil {
-		t.firstError = t.newValueError(t.offset, fmt.Sprintf("%.40q is not a valid %s", text, field.name))
+		t.firstError = t.newValueError(t.offset, quoteInput(string(text), 40)+" is not a valid "+field.name)
 	}
 }
 

@@ -146,3 +146,19 @@ func TestEmptyValueAtAWrongLevelGetsNoWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestMessagesAboutJSONQuoteNoCardNumber(t *testing.T) {
+	for _, document := range []string{
+		wrapSpanMembers(validSpanMembers + `,"attributes":[{"value":{"intValue":"4111 1111 1111 1111"}}]`),
+		wrapSpanMembers(validSpanMembers + `,"kind":"4111\u00a01111\u00a01111\u00a01111"`),
+		wrapSpanMembers(validSpanMembers + `,"name":{"customer_card_number":"4111111111111111"}`),
+		`{"4111111111111111":[{}]}`,
+	} {
+		result, _ := scanDocument(t, document)
+		require.Contains(t, result.RejectionReason, "<text with ", document)
+		require.NotContains(t, result.RejectionReason, "4111", document)
+	}
+	_, err := otlp.TranscodeJSON(nil, []byte(`{"4111111111111111":[1,}`))
+	require.ErrorContains(t, err, "offset")
+	require.NotContains(t, err.Error(), "4111")
+}

@@ -103,7 +103,9 @@ func (s *textSearch) maskDigits(start, end int) {
 
 // longSeparators lists the percent-encoded and the non-ASCII forms of spaces and dashes.
 var longSeparators = [...]string{
-	"%20", "%2B", "%2b", "%2D", "%2d", "%2520", "\u00a0", "\u2009", "\u2010", "\u2011", "\u2013", "\u202f",
+	"%20", "%2B", "%2b", "%2D", "%2d", "%2520",
+	"\u00a0", "\u2002", "\u2003", "\u2007", "\u2009", "\u202f", "\u3000",
+	"\u2010", "\u2011", "\u2012", "\u2013", "\u2014", "\u2212", "\uff0d",
 }
 
 // maxSeparatorCount permits a dash between spaces.
@@ -133,9 +135,9 @@ func measureSeparator(text []byte) int {
 		return 0
 	}
 	switch text[0] {
-	case ' ', '-', '+', '_':
+	case ' ', '\t', '-', '+', '_':
 		return 1
-	case '%', 0xc2, 0xe2:
+	case '%', 0xc2, 0xe2, 0xe3, 0xef:
 		for _, separator := range longSeparators {
 			if bytes.HasPrefix(text, []byte(separator)) {
 				return len(separator)
