@@ -1,6 +1,12 @@
 package verify
 
-import "bytes"
+import (
+	"bytes"
+	"regexp"
+)
+
+// cardPattern has the length and the issuers' prefixes of a card number.
+var cardPattern = regexp.MustCompile(`^(2[2-7]|3[013-9]|4\d|5[0-8]|6\d|8[126]|9[78])\d{11,17}$`)
 
 // equalsApartFromMasking reports whether stored is expected, except that asterisks may replace a number that passes for
 // a card number. A generated ID that happens to have no letter can be one, which an agent then masks.
@@ -16,7 +22,7 @@ func equalsApartFromMasking(stored, expected []byte) bool {
 		for index < len(stored) && stored[index] == '*' && expected[index] != '*' {
 			index++
 		}
-		if !mayBeCardNumber(expected[start:index]) || touchesHexLetter(expected[:start], expected[index:]) {
+		if !mayBeCardNumber(expected[start:index]) || isPartOfOtherNumber(expected[:start], expected[index:]) {
 			return false
 		}
 		index--
@@ -24,26 +30,23 @@ func equalsApartFromMasking(stored, expected []byte) bool {
 	return true
 }
 
-// mayBeCardNumber reports whether text is 13 to 19 digits that pass the Luhn check.
+// mayBeCardNumber reports whether text matches cardPattern and passes the Luhn check.
 func mayBeCardNumber(text []byte) bool {
 	sum := 0
 	for index, character := range text {
 		value := int(character - '0')
-		if value > 9 {
-			return false
-		}
 		if (len(text)-index)%2 == 0 {
 			value *= 2
 		}
 		sum += value/10 + value%10
 	}
-	return len(text) >= 13 && len(text) <= 19 && sum%10 == 0
+	return cardPattern.Match(text) && sum%10 == 0
 }
 
-// touchesHexLetter reports whether the text around a number makes it part of a hexadecimal ID, which must stay
-// unchanged.
-func touchesHexLetter(before, after []byte) bool {
-	const letters = "abcdef"
-	hasLetterBefore := len(bytes.TrimRight(before, letters)) < len(before) && !bytes.HasSuffix(before, []byte("cc"))
-	return hasLetterBefore || len(bytes.TrimLeft(after, letters)) < len(after)
+// isPartOfOtherNumber reports whether the text around a number makes it part of a longer one or of a hexadecimal ID,
+// which must stay unchanged.
+func isPartOfOtherNumber(before, after []byte) bool {
+	const hexDigits = "0123456789abcdef"
+	isExtendedBefore := len(bytes.TrimRight(before, hexDigits)) < len(before) && !bytes.HasSuffix(before, []byte("cc"))
+	return isExtendedBefore || len(bytes.TrimLeft(after, hexDigits)) < len(after)
 }

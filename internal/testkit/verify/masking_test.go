@@ -15,6 +15,9 @@ func TestNumberInsideAHexadecimalIDMayNotBeMasked(t *testing.T) {
 		{"txn_cc****************", "txn_cc4111111111111111", true},
 		{"txn_ce****************", "txn_ce4111111111111111", false},
 		{"txn_****************dc", "txn_4111111111111111dc", false},
+		{"txn_9****************", "txn_94111111111111111", false},
+		{"txn_****************9", "txn_41111111111111119", false},
+		{"txn_****************", "txn_1111111111111117", false},
 	} {
 		assert.Equal(t, test.isEqual, equalsApartFromMasking([]byte(test.stored), []byte(test.expected)), test.stored)
 	}
