@@ -44,8 +44,11 @@ buckets. The runs alternated, and checked no answers.
 
 Of the 1.65 million, the two budgets are 1.33 million. The measurements took about a third of the link worker's time.
 
+In one run of 190 s, the backlog rose to between 30 and 46 s in each bucket and returned to 1 s before its end. The three full buckets were sealed after 4 s.
+
 ## What remains
 
+- A member of these groups costs about 90 µs with its share of the measurements, three times as much as [one of a batch](link-member-cost.md). The groups exceed a plan.
 - A measurement looks up about 1,000 traces for each large group, with their incoming links. Only a few of those links are needed to reach the next batch.
 - A shard learns that the budget is spent from its first refusal, so it plans up to one plan of members in vain for each bucket.
 - The budget goes to the groups that grow first, and not evenly to all.
