@@ -26,7 +26,8 @@ func (s *Service) ReadClock() ClockReading {
 	uncertainty, wallGain := s.GetClockUncertainty(), max(0, s.clock.getWallGain())
 	now := s.GetTime()
 	withGap, _ := s.clock.getReadingWithGap()
-	return ClockReading{Time: now, Earliest: now.Add(-uncertainty), Latest: convertToTime(withGap + wallGain + uncertainty)}
+	latest := convertToTime(withGap + wallGain + uncertainty)
+	return ClockReading{Time: now, Earliest: now.Add(-uncertainty), Latest: latest}
 }
 
 // SynchronizeClock implements StreamCatalog. Concurrent calls share one round of pings.
