@@ -115,3 +115,24 @@ func TestTornTraceIsNeverListedAsNewWhileItWaitsForItsVerdict(t *testing.T) {
 		assert.Equal(t, [][3]int{{0, 0, 0}, {0, 1, 0}, {0, 0, 1}}, slices.Compact(states))
 	})
 }
+
+func TestTornTraceIsListedAsASubsetAfterItsFirstRecordHasExpired(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{Retention: new(api.Duration(time.Minute))})
+		require.NoError(t, err)
+		storeSpans(t, c, buildFan(1, "checkout", "charge", "fraud")...)
+		first := storeSpans(t, c, slices.Concat(buildFan(2, "checkout", "charge"), buildFan(3, "refund"))...)
+		time.Sleep(15 * time.Second)
+		whole := storeFlow(c, buildFan(4, "checkout", "charge", "fraud"))
+		last := storeSpans(t, c, slices.Concat(buildFan(5, "checkout", "charge"), buildFan(6, "refund"))...)
+		time.Sleep(time.Until(first.End.Add(70 * time.Second)))
+
+		changes := readChangesSince(t, c, last)
+		require.True(t, changes.BaselineFrom.After(first.Start), "the first records have not expired")
+		require.Equal(t, []int{1, 1}, []int{changes.NewCount, changes.SubsetCount})
+		assert.Equal(t, "refund", changes.New[0].RootName)
+		assert.Equal(t, &whole.Fingerprint, changes.Subsets[0].SubsetOf)
+		assert.Equal(t, []api.SpanLabel{{Service: "service", Name: "fraud", Tags: []string{}, Count: 1}},
+			changes.Subsets[0].MissingSpans)
+	})
+}

@@ -118,7 +118,7 @@ func (c *changeClassifier) addUnknownFlows(ctx context.Context, flows []registry
 			others = append(others, flow)
 		}
 	}
-	verdicts, err := c.ReadVerdicts(ctx, unmarked)
+	verdicts, err := c.readRangeVerdicts(ctx, unmarked, c.current)
 	if err != nil {
 		return err
 	}

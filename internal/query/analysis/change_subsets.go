@@ -27,7 +27,7 @@ func (r *reader) describeSubsets(
 		subsets[index] = api.SubsetFlow{ChangedFlow: changed, MissingSpans: []api.SpanLabel{}}
 		key := getRecordKey(&changed.Flow)
 		counted[key.Fingerprint] = records.Presence{Newest: key, BucketCount: changed.BucketCount}
-		superset, err := r.findSuperset(ctx, &subsets[index].Flow)
+		superset, err := r.findSuperset(ctx, &subsets[index].Flow, current)
 		if err != nil {
 			return nil, err
 		}
@@ -56,22 +56,28 @@ func getRecordKey(flow *api.Flow) registry.RecordKey {
 	return registry.RecordKey{Bucket: model.Time(flow.Bucket.UnixMilli()), Fingerprint: flow.Fingerprint}
 }
 
-// findSuperset gives subset, a record of a flow, the SubsetOf of that flow's first record. It returns the shape that
-// this names, or nil if it has expired.
-func (r *reader) findSuperset(ctx context.Context, subset *api.Flow) (*registry.Flow, error) {
+// findSuperset gives subset, a record of a flow, the SubsetOf of that flow's verdict. It returns the shape that this
+// names, or nil if it has expired.
+func (r *reader) findSuperset(ctx context.Context, subset *api.Flow, current model.TimeRange) (*registry.Flow, error) {
 	defer r.RecordProgress()
-	if subset.SubsetOf == nil {
-		flow, err := r.Registry.GetFlow(ctx, subset.Fingerprint)
-		if err == nil && flow != nil {
-			subset.SubsetOf, err = r.ReadSubsetOf(ctx, flow)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if subset.SubsetOf != nil {
+		return r.Registry.GetFlow(ctx, *subset.SubsetOf)
 	}
-	if subset.SubsetOf == nil {
+	flow, err := r.Registry.GetFlow(ctx, subset.Fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	if flow == nil || r.GetPresence(flow, current).BucketCount == 0 {
 		return nil, registry.ErrExpired
 	}
+	verdicts, err := r.readRangeVerdicts(ctx, []registry.Flow{*flow}, current)
+	if err != nil {
+		return nil, err
+	}
+	if verdicts[0].Novelty != registry.SubsetFlow {
+		return nil, registry.ErrExpired
+	}
+	subset.SubsetOf = &verdicts[0].SubsetOf
 	return r.Registry.GetFlow(ctx, *subset.SubsetOf)
 }
 

@@ -556,7 +556,7 @@ components:
         bucket_count: {type: integer}
     SubsetFlow:
       type: object
-      description: A flow whose first record has subset_of, which is repeated here.
+      description: A flow whose first record has subset_of, which is repeated here, or computed again if that has expired.
       allOf: [{$ref: "#/components/schemas/ChangedFlow"}]
       required: [trace_count, superset_trace_count, missing_span_count, missing_spans]
       properties:

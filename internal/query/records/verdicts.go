@@ -8,10 +8,12 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// FlowVerdict has the fields of a flow's first record. It is zero if that has expired.
+// FlowVerdict has the fields of a flow's first record.
 type FlowVerdict struct {
 	Novelty  registry.Novelty
 	SubsetOf model.Fingerprint
+	// IsAbsent is true if that record has expired, or is a large trace that is not stored yet.
+	IsAbsent bool
 }
 
 // ReadVerdicts returns the verdict of each of flows. It is safe for concurrent use.
@@ -31,9 +33,9 @@ func (r *Reader) ReadVerdicts(ctx context.Context, flows []registry.Flow) ([]Flo
 		}
 		r.RecordProgress()
 		for _, record := range records {
-			var verdict FlowVerdict
+			verdict := FlowVerdict{IsAbsent: true}
 			if record != nil {
-				verdict = FlowVerdict{record.Novelty, record.SubsetOf}
+				verdict = FlowVerdict{Novelty: record.Novelty, SubsetOf: record.SubsetOf}
 			}
 			verdicts = append(verdicts, verdict)
 		}
