@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -99,7 +99,7 @@ func requireKeptRecords(t *testing.T, c *simcluster.Cluster, count int) {
 func requireDivergenceExits(t *testing.T, c *simcluster.Cluster, count int) {
 	for range count {
 		err := <-c.Exits
-		require.ErrorIs(t, err, metadata.ErrRemoved)
+		require.ErrorIs(t, err, state.ErrRemoved)
 		require.ErrorContains(t, err, "flowdedup restore")
 	}
 }
@@ -136,7 +136,7 @@ func TestNodesDeclaredLostWhileCutOffResendTheirSpans(t *testing.T) {
 		arrival := sendOrphanedSpans(c)
 		c.World.Heal()
 		for range 2 {
-			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+			require.ErrorIs(t, <-c.Exits, state.ErrRemoved)
 		}
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
@@ -150,7 +150,7 @@ func TestLostNodeKeepsItsSpansUntilTheClusterAcceptsThem(t *testing.T) {
 		require.ErrorContains(t, errors.Join(<-c.Exits, <-c.Exits), "keep its data directory")
 		replaceLostMajority(c)
 		c.RestartNode(0)
-		require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		require.ErrorIs(t, <-c.Exits, state.ErrRemoved)
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }
@@ -179,7 +179,7 @@ func TestLostNodesThatRestartHaveTheirSpansMarked(t *testing.T) {
 		c.World.Heal()
 		for index := range 2 {
 			c.RestartNode(index)
-			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+			require.ErrorIs(t, <-c.Exits, state.ErrRemoved)
 		}
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
@@ -331,9 +331,9 @@ func TestLostNodeResendsTheSpansOfItsPreviousProcess(t *testing.T) {
 		c.RestartNode(0)
 		time.Sleep(15 * time.Second)
 		c.World.Heal()
-		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), metadata.ErrRemoved)
+		require.ErrorIs(t, errors.Join(<-c.Exits, <-c.Exits), state.ErrRemoved)
 		c.RestartNode(0) // It must not resend them again.
-		require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		require.ErrorIs(t, <-c.Exits, state.ErrRemoved)
 		require.NoError(t, requireSurvivingHistory(t, c, arrival))
 	})
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
@@ -36,7 +36,7 @@ func runResumedNodeTest(t *testing.T, lookback time.Duration, changeCluster func
 		c.WaitUntilSealed(arrival)
 		changeCluster(t, c)
 		c.Machines[0].SetPaused(false)
-		require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+		require.ErrorIs(t, <-c.Exits, state.ErrRemoved)
 		traceCount := 0
 		for _, bucket := range c.WaitUntilSealed(time.Now()) {
 			require.False(t, bucket.MayHaveLostSpans, "bucket %s", bucket.Start)
@@ -57,7 +57,7 @@ func TestResumedNodeResendsNothingAfterItsFollowerIsRemoved(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, c.Client.ChangeNodes(t.Context(), api.RemoveNodes, "b", "c"))
 		for range 2 {
-			require.ErrorIs(t, <-c.Exits, metadata.ErrRemoved)
+			require.ErrorIs(t, <-c.Exits, state.ErrRemoved)
 		}
 	})
 }

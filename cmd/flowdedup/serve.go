@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/node"
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/otlp"
@@ -128,7 +128,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	config.LargeReads = notify.NewSignal()
 	go resources.ScaleProcessors(ctx, config.Gate, config.LargeReads)
 	go resources.TuneGarbageCollector(ctx, config.MemoryBudget)
-	if err = node.New(config).Run(ctx); errors.Is(err, metadata.ErrRemoved) {
+	if err = node.New(config).Run(ctx); errors.Is(err, state.ErrRemoved) {
 		return removedError{err}
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -95,7 +95,7 @@ func startStore(t testing.TB, settings model.Settings, disk vfs.FS, directory st
 	logger := slog.New(slog.DiscardHandler)
 	peers := transport.New(simhost.NewWorld(1).GetMachine("a").Start().Network, logger)
 	store, err := checkpoint.Open(checkpoint.Config{
-		Disk: disk, Directory: directory, Catalog: &testCluster{state: &metadata.State{Settings: settings}},
+		Disk: disk, Directory: directory, Catalog: &testCluster{state: &state.State{Settings: settings}},
 		Transport: peers, CheckSpace: func() error { return nil }, Logger: logger,
 	})
 	require.NoError(t, err)
@@ -185,7 +185,7 @@ func BenchmarkTakeover(b *testing.B) {
 		for node.partitions[0].engine.getClosedTo() < cursor {
 			node.runEpoch(b)
 		}
-		store, state := node.partitions[0].engine.store, &metadata.State{Settings: node.load.settings, Cursor: cursor}
+		store, state := node.partitions[0].engine.store, &state.State{Settings: node.load.settings, Cursor: cursor}
 		state.AdvanceIndexWatermark()
 		b.Logf("checkpoint size: %.1f bytes a span", float64(store.GetStatus().StoredBytes+store.GetStatus().UnwrittenBytes)/
 			node.getSpanRate()/cursor.Sub(0).Seconds())

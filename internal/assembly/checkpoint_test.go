@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -17,7 +17,7 @@ func listTestNodes() []model.NodeID { return []model.NodeID{"a", "b", "c"} }
 
 // corruptSegments flips bits in the second half of each of node's files.
 func (c *testCluster) corruptSegments(node string) {
-	c.update(func(*metadata.State) {})
+	c.update(func(*state.State) {})
 	synctest.Wait()
 	machine := c.world.GetMachine(node)
 	for _, file := range machine.ListFiles() {
@@ -62,7 +62,7 @@ func TestTakeoversFromCheckpointsMatchTheModel(t *testing.T) {
 				c.advanceCursor(pickElement(random, 0, 0, 10*time.Second))
 				c.registerCheckpoint()
 				c.closeWindows(now.Add(pickElement(random, 0, time.Second)))
-				c.update(func(state *metadata.State) {
+				c.update(func(state *state.State) {
 					state.Partitions[random.IntN(len(state.Partitions))].Owner = pickElement(random, listTestNodes()...)
 					c.oldestRead = 0
 				})
@@ -70,7 +70,7 @@ func TestTakeoversFromCheckpointsMatchTheModel(t *testing.T) {
 					c.restartNode(pickElement(random, listTestNodes()...), random.IntN(2) == 0)
 				}
 				c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: now}, 1+random.IntN(40))
-				c.update(func(state *metadata.State) {
+				c.update(func(state *state.State) {
 					require.True(t, c.oldestRead == 0 || c.oldestRead >= state.Settings.GetEpoch(state.CheckpointTime))
 				})
 			}
@@ -121,7 +121,7 @@ func TestOwnerWithAFullDiskTakesOverInMemory(t *testing.T) {
 	runCluster(t, generateHistory(7), func(t *testing.T, c *testCluster) {
 		closedTo := c.startCheckpointedNodes()
 		c.world.GetMachine("c").SetDiskError(syscall.ENOSPC)
-		c.assignAll(metadata.Assignment{Owner: "c"})
+		c.assignAll(state.Assignment{Owner: "c"})
 		c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: closedTo}, 100)
 		c.finish()
 		require.Empty(t, c.nodes["c"].GetStatus().Checkpoints)

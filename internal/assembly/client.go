@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
@@ -31,12 +31,12 @@ const (
 // Every method retries until each owner has assembled the requested range, so an empty result is
 // final. A method fails only with the error of its context or with ErrReleased.
 type Client struct {
-	view      metadata.View
+	view      state.View
 	transport *transport.Transport
 }
 
 // NewClient returns a client that finds partition owners through view.
-func NewClient(view metadata.View, peers *transport.Transport) *Client {
+func NewClient(view state.View, peers *transport.Transport) *Client {
 	return &Client{view: view, transport: peers}
 }
 
@@ -262,7 +262,7 @@ func (l *lookup[Query, Answer]) callOwner(
 }
 
 // getOwner returns the node that answers the query at index, or "" before the first placement.
-func (l *lookup[Query, Answer]) getOwner(state *metadata.State, index int) model.NodeID {
+func (l *lookup[Query, Answer]) getOwner(state *state.State, index int) model.NodeID {
 	if len(state.Partitions) == 0 {
 		return ""
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -39,7 +39,7 @@ type testCluster struct {
 	memoryBudget int64
 
 	mutex   sync.Mutex
-	state   *metadata.State
+	state   *state.State
 	changed chan struct{}
 	// cursors is indexed by shard and partition.
 	cursors [][]model.Time
@@ -73,18 +73,18 @@ func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testClus
 			t: t, history: h, expected: h.computeExpectation(), world: simhost.NewWorld(1),
 			nodes:   map[model.NodeID]testNode{},
 			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
-			state: &metadata.State{
+			state: &state.State{
 				FormatVersion: model.LatestFormatVersion,
 				ClusterID:     7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
-				Members:     map[model.NodeID]*metadata.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}, "c": {Address: "c:1"}},
-				Checkpoints: make([]metadata.CheckpointCopies, h.settings.PartitionCount),
-				Streams:     map[model.StreamID]*metadata.Stream{1: {ID: 1}},
+				Members:     map[model.NodeID]*state.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}, "c": {Address: "c:1"}},
+				Checkpoints: make([]state.CheckpointCopies, h.settings.PartitionCount),
+				Streams:     map[model.StreamID]*state.Stream{1: {ID: 1}},
 			},
 		}
 		for range h.settings.ShardCount {
 			c.cursors = append(c.cursors, slices.Repeat([]model.Time{h.settings.Origin}, h.settings.PartitionCount))
 		}
-		c.assignAll(metadata.Assignment{Owner: "a"})
+		c.assignAll(state.Assignment{Owner: "a"})
 		peers := transport.New(c.world.GetMachine("client").Start().Network, slog.New(slog.DiscardHandler))
 		t.Cleanup(peers.Close)
 		c.client = NewClient(c, peers)
@@ -121,12 +121,12 @@ func (c *testCluster) startNode(name string, maxOutputSize int) *Service {
 	return service
 }
 
-func (c *testCluster) GetState() *metadata.State {
+func (c *testCluster) GetState() *state.State {
 	state, _ := c.WatchState()
 	return state
 }
 
-func (c *testCluster) WatchState() (*metadata.State, <-chan struct{}) {
+func (c *testCluster) WatchState() (*state.State, <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.state, c.changed
@@ -137,7 +137,7 @@ func (c *testCluster) GetTime() model.Time {
 }
 
 // update publishes a new state. change may also modify the other fields that mutex guards.
-func (c *testCluster) update(change func(state *metadata.State)) {
+func (c *testCluster) update(change func(state *state.State)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.state = new(*c.state)
@@ -148,15 +148,15 @@ func (c *testCluster) update(change func(state *metadata.State)) {
 	c.changed = make(chan struct{})
 }
 
-func (c *testCluster) assignAll(assignment metadata.Assignment) {
-	c.update(func(state *metadata.State) {
-		state.Partitions = slices.Repeat([]metadata.Assignment{assignment}, state.Settings.PartitionCount)
+func (c *testCluster) assignAll(assignment state.Assignment) {
+	c.update(func(current *state.State) {
+		current.Partitions = slices.Repeat([]state.Assignment{assignment}, current.Settings.PartitionCount)
 	})
 }
 
 // closeWindows advances the frontier until every window that opened before the given time has closed.
 func (c *testCluster) closeWindows(before model.Time) {
-	c.update(func(state *metadata.State) {
+	c.update(func(state *state.State) {
 		state.Frontier = max(state.Frontier, state.Settings.GetEpoch(before.Add(state.Settings.Window))+1)
 	})
 	synctest.Wait()
@@ -164,7 +164,7 @@ func (c *testCluster) closeWindows(before model.Time) {
 
 // advanceCursor sets State.Reported from the shards, and State.Cursor to lag before it.
 func (c *testCluster) advanceCursor(lag time.Duration) {
-	c.update(func(state *metadata.State) {
+	c.update(func(state *state.State) {
 		state.Reported = slices.Min(slices.Concat(c.cursors...))
 		state.IndexWatermark, state.Cursor = state.GetIndexWatermark(), max(state.Cursor, state.Reported.Add(-lag))
 		state.AdvanceIndexWatermark()
@@ -174,36 +174,36 @@ func (c *testCluster) advanceCursor(lag time.Duration) {
 // registerCheckpoint makes another node than its owner the standby of each partition, and waits until the metadata has
 // a checkpoint at State.Reported.
 func (c *testCluster) registerCheckpoint() {
-	c.update(func(state *metadata.State) {
+	c.update(func(state *state.State) {
 		for index, assignment := range state.Partitions {
 			state.Checkpoints[index].Standby = map[model.NodeID]model.NodeID{"a": "b", "b": "c", "c": "a"}[assignment.Owner]
 		}
 	})
-	state := c.GetState()
-	end := state.Settings.GetCheckpointInterval(state.Reported).From
-	if end <= state.Settings.Origin {
+	current := c.GetState()
+	end := current.Settings.GetCheckpointInterval(current.Reported).From
+	if end <= current.Settings.Origin {
 		return
 	}
-	for index, copies := range state.Checkpoints {
-		for _, node := range []model.NodeID{state.Partitions[index].Owner, copies.Standby} {
-			isComplete := func(synced metadata.CheckpointRange) bool {
-				return int(synced.Partition) == index && synced.From <= state.GetCheckpointStart(end) && synced.To >= end
+	for index, copies := range current.Checkpoints {
+		for _, node := range []model.NodeID{current.Partitions[index].Owner, copies.Standby} {
+			isComplete := func(synced state.CheckpointRange) bool {
+				return int(synced.Partition) == index && synced.From <= current.GetCheckpointStart(end) && synced.To >= end
 			}
 			for attempt := 0; !slices.ContainsFunc(c.nodes[node].GetStatus().Checkpoints, isComplete); attempt++ {
 				if attempt == 20 {
 					// An owner that has replayed without a checkpoint lacks the oldest segments.
-					require.Equal(c.t, c.checkpointTimeAfterDiscard, state.CheckpointTime)
-					if state.CheckpointTime != 0 {
-						require.Less(c.t, min(state.Cursor, end), c.cursorAtDiscard.Add(state.Settings.Window))
+					require.Equal(c.t, c.checkpointTimeAfterDiscard, current.CheckpointTime)
+					if current.CheckpointTime != 0 {
+						require.Less(c.t, min(current.Cursor, end), c.cursorAtDiscard.Add(current.Settings.Window))
 					}
 					return
 				}
-				c.update(func(*metadata.State) {})
+				c.update(func(*state.State) {})
 				time.Sleep(time.Second)
 			}
 		}
 	}
-	c.update(func(state *metadata.State) {
+	c.update(func(state *state.State) {
 		state.CheckpointTime = end
 		for index, copies := range state.Checkpoints {
 			state.Checkpoints[index].Holders = []model.NodeID{state.Partitions[index].Owner, copies.Standby}
@@ -218,8 +218,8 @@ func (c *testCluster) getDiscardCount() int {
 	return c.discardCount
 }
 
-func (c *testCluster) DiscardCheckpoints(_ context.Context, version metadata.CheckpointVersion) error {
-	c.update(func(state *metadata.State) {
+func (c *testCluster) DiscardCheckpoints(_ context.Context, version state.CheckpointVersion) error {
+	c.update(func(state *state.State) {
 		if version == state.GetCheckpointVersion() {
 			c.discardCount++
 			c.checkpointTimeAfterDiscard = state.CheckpointTime

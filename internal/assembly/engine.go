@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
@@ -65,7 +65,7 @@ type epochInput struct {
 	rules  model.EpochRules
 	slices []stream.Slice
 	// streams is nil before format version 5, where a repeated block counts in each of its streams.
-	streams map[model.StreamID]*metadata.Stream
+	streams map[model.StreamID]*state.Stream
 }
 
 func newEngine(config engineConfig) *engine {

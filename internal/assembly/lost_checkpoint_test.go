@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -47,7 +47,7 @@ func TestLateSpanOpensNoWindowAfterBothCopiesOfACheckpointAreLost(t *testing.T) 
 				c.closeWindows(closedTo)
 				c.advanceCursor(0)
 			}
-			c.assignAll(metadata.Assignment{Owner: "b"})
+			c.assignAll(state.Assignment{Owner: "b"})
 			c.closeWindows(c.history.getEnd())
 			time.Sleep(5 * time.Minute)
 			actual := c.sumAppliedReports()
@@ -96,13 +96,13 @@ func TestTimelySpanOfAnOlderTraceCountsAsLateAfterBothCopiesOfACheckpointAreLost
 
 func TestLostCheckpointCostsNoWindowOfAnotherPartition(t *testing.T) {
 	runCluster(t, generateHistory(6), func(t *testing.T, c *testCluster) {
-		c.assignAll(metadata.Assignment{Owner: "c"})
-		c.update(func(state *metadata.State) { state.Partitions[0].Owner = "a" })
+		c.assignAll(state.Assignment{Owner: "c"})
+		c.update(func(state *state.State) { state.Partitions[0].Owner = "a" })
 		closedTo := c.startCheckpointedNodes()
 		for _, node := range listTestNodes() {
 			c.nodes[node].stop()
 		}
-		c.assignAll(metadata.Assignment{Owner: "a"})
+		c.assignAll(state.Assignment{Owner: "a"})
 		c.restartNode("a", true)
 		c.restartNode("b", true)
 		time.Sleep(time.Minute)
@@ -138,7 +138,7 @@ func TestFirstSurvivingSpanOpensTheWindowAfterBothCopiesOfAnEarlierOneAreLost(t 
 
 func TestReplayOfALostCheckpointEndsWithALongLookback(t *testing.T) {
 	settings := newTestSettings()
-	settings.Lookback = 4 * metadata.MaxSuccessorLag
+	settings.Lookback = 4 * state.MaxSuccessorLag
 	h := newHistory(settings)
 	for second := range 400 {
 		h.addRoot(newTraceID(second), settings.Origin.Add(time.Duration(second)*time.Second))

@@ -3,14 +3,14 @@ package assembly
 import (
 	"cmp"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 // getMemoryLimit returns the part of budget that node may fill. The rest is reserved for the partitions
 // that it takes over if one machine fails, because their spans are acknowledged and cannot be refused. The reserve is
 // released while a member is down, the node's partitions move, or it has those of a slow or draining member.
-func getMemoryLimit(state *metadata.State, node model.NodeID, budget int64) int64 {
+func getMemoryLimit(state *state.State, node model.NodeID, budget int64) int64 {
 	for _, member := range state.Members {
 		if member.IsDown {
 			return budget
@@ -42,7 +42,7 @@ func getMemoryLimit(state *metadata.State, node model.NodeID, budget int64) int6
 
 // estimateReplaySize returns the memory that the owned partitions will gain before they are as large as those that are
 // furthest ahead. The caller holds mutex.
-func (s *Service) estimateReplaySize(state *metadata.State) int64 {
+func (s *Service) estimateReplaySize(state *state.State) int64 {
 	var newestEpoch model.Epoch
 	var ownedCount, totalSize, newestCount, newestSize int
 	for _, assignment := range state.Partitions {

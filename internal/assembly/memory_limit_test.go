@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/knownissues"
 )
@@ -24,7 +24,7 @@ func TestTakeoverFitsInTheMemoryBudget(t *testing.T) {
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
 		nodes := listTestNodes()
 		c.memoryBudget = memoryBudget
-		c.update(func(state *metadata.State) {
+		c.update(func(state *state.State) {
 			for index := range state.Partitions {
 				state.Partitions[index].Owner, state.Checkpoints[index].Standby = nodes[index%3], nodes[(index+1+index/3)%3]
 			}
@@ -34,19 +34,19 @@ func TestTakeoverFitsInTheMemoryBudget(t *testing.T) {
 		}
 		for !c.nodes["a"].GetStatus().IsFull {
 			require.Less(t, c.GetTime(), h.getEnd())
-			c.update(func(state *metadata.State) { state.Frontier++ })
+			c.update(func(state *state.State) { state.Frontier++ })
 			time.Sleep(time.Second)
 		}
 		c.nodes["c"].stop()
-		c.update(func(state *metadata.State) {
+		c.update(func(current *state.State) {
 			for _, index := range []int{2, 5} {
-				state.Partitions[index] = metadata.Assignment{Owner: state.Checkpoints[index].Standby, Successor: "c"}
+				current.Partitions[index] = state.Assignment{Owner: current.Checkpoints[index].Standby, Successor: "c"}
 			}
 			c.areReadsFailing = true
 		})
 		time.Sleep(time.Second)
 		require.True(t, c.nodes["a"].GetStatus().IsFull, "new spans would take the memory of the replay")
-		c.update(func(*metadata.State) { c.areReadsFailing = false })
+		c.update(func(*state.State) { c.areReadsFailing = false })
 		time.Sleep(time.Minute)
 		status := c.nodes["a"].GetStatus()
 		require.Len(t, status.Partitions, 3)
@@ -64,31 +64,31 @@ func TestReserveIsReleasedAfterATakeoverFromALiveMember(t *testing.T) {
 		expectedLimit int64
 	}{{3, false, 400}, {2, false, memoryBudget}, {2, true, memoryBudget}} {
 		nodes := listTestNodes()
-		state := &metadata.State{Members: map[model.NodeID]*metadata.Member{
+		current := &state.State{Members: map[model.NodeID]*state.Member{
 			nodes[0]: {}, nodes[1]: {}, nodes[2]: {IsDraining: testCase.isDraining},
 		}}
-		state.Checkpoints = make([]metadata.CheckpointCopies, partitionCount)
+		current.Checkpoints = make([]state.CheckpointCopies, partitionCount)
 		for index := range partitionCount {
 			owner := index % testCase.ownerCount
-			state.Partitions = append(state.Partitions, metadata.Assignment{Owner: nodes[owner]})
-			state.Checkpoints[index].Standby = nodes[(owner+1+index/6)%3]
+			current.Partitions = append(current.Partitions, state.Assignment{Owner: nodes[owner]})
+			current.Checkpoints[index].Standby = nodes[(owner+1+index/6)%3]
 		}
-		require.Equal(t, testCase.expectedLimit, getMemoryLimit(state, nodes[0], memoryBudget), "%+v", testCase)
+		require.Equal(t, testCase.expectedLimit, getMemoryLimit(current, nodes[0], memoryBudget), "%+v", testCase)
 	}
 }
 
 func TestAssemblyAcceptsSpansUpToItsBudget(t *testing.T) {
 	const budget = 3 << 20
-	state, nodes := &metadata.State{Members: map[model.NodeID]*metadata.Member{}}, listTestNodes()
+	current, nodes := &state.State{Members: map[model.NodeID]*state.Member{}}, listTestNodes()
 	for _, node := range nodes {
-		state.Members[node] = &metadata.Member{Machine: string(node)}
+		current.Members[node] = &state.Member{Machine: string(node)}
 	}
 	for index := range 6 {
-		state.Partitions = append(state.Partitions, metadata.Assignment{Owner: nodes[index%3]})
-		state.Checkpoints = append(state.Checkpoints, metadata.CheckpointCopies{Standby: nodes[(index+1+index/3)%3]})
+		current.Partitions = append(current.Partitions, state.Assignment{Owner: nodes[index%3]})
+		current.Checkpoints = append(current.Checkpoints, state.CheckpointCopies{Standby: nodes[(index+1+index/3)%3]})
 	}
 	var failure error
-	if limit := getMemoryLimit(state, nodes[0], budget); limit < budget {
+	if limit := getMemoryLimit(current, nodes[0], budget); limit < budget {
 		failure = fmt.Errorf("spans are refused at %d of %d bytes", limit, budget)
 	}
 	knownissues.ExpectFailure(t, failure)

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -46,14 +46,14 @@ type progress struct {
 }
 
 // getRetainedFrom returns the earliest time that a materializer may look up.
-func getRetainedFrom(state *metadata.State) model.Time {
+func getRetainedFrom(state *state.State) model.Time {
 	return state.Cursor.Add(-getTraceGap(state.Settings))
 }
 
 // newPartition returns a partition whose reports start at reportedTo. It starts from a checkpoint in store or, if state
 // has none or it is lost, from the index watermark. It returns nil while store lacks a part of the checkpoint.
 func newPartition(
-	id model.Partition, state *metadata.State, reportedTo model.Time, store *checkpoint.Store,
+	id model.Partition, state *state.State, reportedTo model.Time, store *checkpoint.Store,
 ) *partition {
 	config := engineConfig{
 		settings:     state.Settings,
@@ -83,9 +83,9 @@ func newPartition(
 }
 
 // isObsolete reports whether p needs released indexes, or would catch up sooner from the checkpoint, as after a pause.
-func (p *partition) isObsolete(state *metadata.State) bool {
-	isFarBehind := p.nextEpoch < state.Settings.GetEpoch(state.CheckpointTime.Add(-metadata.MaxSuccessorLag))
-	return p.nextEpoch < state.GetIndexWatermark() || isFarBehind && state.CheckpointTime != p.lostCheckpointTime
+func (p *partition) isObsolete(current *state.State) bool {
+	isFarBehind := p.nextEpoch < current.Settings.GetEpoch(current.CheckpointTime.Add(-state.MaxSuccessorLag))
+	return p.nextEpoch < current.GetIndexWatermark() || isFarBehind && current.CheckpointTime != p.lostCheckpointTime
 }
 
 // getReportedTo returns the time before which every shard has applied the partition's reports.

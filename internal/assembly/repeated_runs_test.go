@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -18,7 +18,7 @@ type loggedRequest struct{ spanID, arrivalOffset, sequenceNumber int }
 // countRepeatedRuns gives the second of streams the writer secondWriter, and the others the writer "a".
 func countRepeatedRuns(streams [][]loggedRequest, secondWriter model.NodeID) (repeatedCount int) {
 	input := epochInput{rules: model.EpochRules{Current: &model.IdentityRules{}}}
-	input.streams = map[model.StreamID]*metadata.Stream{}
+	input.streams = map[model.StreamID]*state.Stream{}
 	for index, requests := range streams {
 		slice := stream.Slice{Stream: model.StreamID(index + 1)}
 		for ordinal, request := range requests {
@@ -33,7 +33,7 @@ func countRepeatedRuns(streams [][]loggedRequest, secondWriter model.NodeID) (re
 			slice.Runs = append(slice.Runs, batch.Runs...)
 		}
 		input.slices = append(input.slices, slice)
-		input.streams[slice.Stream] = &metadata.Stream{Writer: model.Process{Node: "a"}}
+		input.streams[slice.Stream] = &state.Stream{Writer: model.Process{Node: "a"}}
 	}
 	input.streams[2].Writer.Node = secondWriter
 	runs := new(workspace).sortRuns(input.slices, summary.SingleLabel, 0)

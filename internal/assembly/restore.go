@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
 )
@@ -21,7 +21,7 @@ type restoredPeriod struct {
 
 // findCheckpoint returns the segments from which a node that has ranges can start to report at reportedTo. It returns
 // a zero range if there are none.
-func findCheckpoint(state *metadata.State, ranges []model.TimeRange, reportedTo model.Time) model.TimeRange {
+func findCheckpoint(state *state.State, ranges []model.TimeRange, reportedTo model.Time) model.TimeRange {
 	oldest := max(state.CheckpointTime, state.Settings.GetEpochStart(state.GetIndexWatermark()), state.Settings.Origin+1)
 	for _, covered := range slices.Backward(ranges) {
 		end := state.Settings.GetCheckpointInterval(min(covered.To, reportedTo)).From

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 )
@@ -48,7 +48,7 @@ func (s *scheduler) run(ctx context.Context) {
 }
 
 // assignPartitions makes partitions match state, and replaces the ones that failed.
-func (s *scheduler) assignPartitions(state *metadata.State) {
+func (s *scheduler) assignPartitions(state *state.State) {
 	previous := s.partitions
 	s.partitions = make([]*partition, 0, len(previous))
 	var failed []*partition
@@ -91,7 +91,7 @@ func (s *scheduler) assignPartitions(state *metadata.State) {
 }
 
 // startSteps starts one step for each set of idle partitions that have the same next epoch.
-func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
+func (s *scheduler) startSteps(ctx context.Context, state *state.State) {
 	retainedFrom := max(getRetainedFrom(state), s.settings.Origin)
 	limit := min(state.Frontier, s.settings.GetEpoch(retainedFrom.Add(maxRetainedTime)))
 	groups := map[model.Epoch][]*partition{}
@@ -133,12 +133,12 @@ func (s *scheduler) startSteps(ctx context.Context, state *metadata.State) {
 }
 
 // isOwned is false for a partition of which the node is only the successor.
-func (s *scheduler) isOwned(state *metadata.State, p *partition) bool {
+func (s *scheduler) isOwned(state *state.State, p *partition) bool {
 	return state.Partitions[p.id].Owner == s.config.Node
 }
 
 // findOldestOwnedEpoch returns the lowest next epoch of the owned partitions.
-func (s *scheduler) findOldestOwnedEpoch(state *metadata.State) model.Epoch {
+func (s *scheduler) findOldestOwnedEpoch(state *state.State) model.Epoch {
 	oldest := model.Epoch(math.MaxInt64)
 	for _, p := range s.partitions {
 		if s.isOwned(state, p) {
@@ -150,15 +150,15 @@ func (s *scheduler) findOldestOwnedEpoch(state *metadata.State) model.Epoch {
 
 // findContentEpoch returns the first epoch in [first, last] in which a stream may have records, or
 // last if there is none. The range is between the index watermark and the frontier of state.
-func findContentEpoch(state *metadata.State, first, last model.Epoch) model.Epoch {
+func findContentEpoch(current *state.State, first, last model.Epoch) model.Epoch {
 	found := last
-	for _, candidate := range state.Streams {
+	for _, candidate := range current.Streams {
 		if found == first {
 			break
 		}
 		if !candidate.IsSealed {
 			found = min(found, max(candidate.FirstEpoch, first))
-		} else if index := slices.IndexFunc(candidate.Extents, func(e metadata.Extent) bool {
+		} else if index := slices.IndexFunc(candidate.Extents, func(e state.Extent) bool {
 			return e.Epoch >= first
 		}); index >= 0 {
 			found = min(found, candidate.Extents[index].Epoch)

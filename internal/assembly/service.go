@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -33,7 +33,7 @@ type Config struct {
 	Directory string
 	Node      model.NodeID
 	// View must already have the cluster's settings.
-	View      metadata.CheckpointCatalog
+	View      state.CheckpointCatalog
 	Indexes   IndexSource
 	Registry  ReportSink
 	Transport *transport.Transport
@@ -49,9 +49,9 @@ type Config struct {
 // Status is the progress and the resource use of a Service.
 type Status struct {
 	// Partitions covers the partitions that the node assembles as owner or successor, in ascending order.
-	Partitions []metadata.PartitionProgress
+	Partitions []state.PartitionProgress
 	// Checkpoints covers the partitions of which the node has synced segments, in ascending order.
-	Checkpoints     []metadata.CheckpointRange
+	Checkpoints     []state.CheckpointRange
 	MemoryBytes     int64
 	CheckpointBytes int64
 	// MemoryLimit is the MemoryBytes at which IsFull becomes true.
@@ -125,18 +125,18 @@ func (s *Service) Run(ctx context.Context) error {
 
 // GetStatus returns the status as of each partition's last step. It does not wait for the disk.
 func (s *Service) GetStatus() Status {
-	state := s.config.View.GetState()
-	memoryLimit := getMemoryLimit(state, s.config.Node, s.config.MemoryBudget)
+	current := s.config.View.GetState()
+	memoryLimit := getMemoryLimit(current, s.config.Node, s.config.MemoryBudget)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stored := s.checkpoints.GetStatus()
 	status := Status{
-		Partitions:  make([]metadata.PartitionProgress, 0, len(s.partitions)),
+		Partitions:  make([]state.PartitionProgress, 0, len(s.partitions)),
 		Checkpoints: stored.Ranges, MemoryBytes: stored.UnwrittenBytes, CheckpointBytes: stored.StoredBytes,
-		MemoryLimit: max(memoryLimit-s.estimateReplaySize(state), s.config.MemoryBudget/2),
+		MemoryLimit: max(memoryLimit-s.estimateReplaySize(current), s.config.MemoryBudget/2),
 	}
 	for _, p := range s.partitions {
-		status.Partitions = append(status.Partitions, metadata.PartitionProgress{
+		status.Partitions = append(status.Partitions, state.PartitionProgress{
 			Partition: p.id, Epoch: p.nextEpoch - 1, Reported: p.getReportedTo(),
 		})
 		status.MemoryBytes += int64(p.memorySize + getOutputSize(p.outputs))

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -53,10 +53,10 @@ func TestReportsAndLookupsMatchTheModelWhilePartitionsMove(t *testing.T) {
 			for now := c.history.settings.Origin; now < c.history.getEnd(); now += model.Time(random.IntN(4000)) {
 				c.closeWindows(now)
 				c.advanceCursor(pickElement(random, 0, 0, 10*time.Second))
-				c.update(func(state *metadata.State) {
-					state.Partitions[random.IntN(len(state.Partitions))] = pickElement(random,
-						metadata.Assignment{Owner: "a"}, metadata.Assignment{Owner: "a", Successor: "b"},
-						metadata.Assignment{Owner: "b"}, metadata.Assignment{Owner: "b", Successor: "a"})
+				c.update(func(current *state.State) {
+					current.Partitions[random.IntN(len(current.Partitions))] = pickElement(random,
+						state.Assignment{Owner: "a"}, state.Assignment{Owner: "a", Successor: "b"},
+						state.Assignment{Owner: "b"}, state.Assignment{Owner: "b", Successor: "a"})
 				})
 				c.checkLookups(model.TimeRange{From: getRetainedFrom(c.GetState()), To: now}, 1+random.IntN(40))
 			}
@@ -77,7 +77,7 @@ func collectReports(t *testing.T, h *history, stride time.Duration, movesPartiti
 			c.advanceCursor(0)
 			if movesPartitions {
 				slices.Reverse(owners)
-				c.assignAll(metadata.Assignment{Owner: owners[0]})
+				c.assignAll(state.Assignment{Owner: owners[0]})
 			}
 		}
 		c.finish()
@@ -97,27 +97,27 @@ func TestReportsAreIdenticalForAnyBatchingAndTakeover(t *testing.T) {
 
 func TestAcquiredPartitionJoinsTheOthersAfterItsReplay(t *testing.T) {
 	runCluster(t, generateHistory(1), func(t *testing.T, c *testCluster) {
-		c.update(func(state *metadata.State) { state.Partitions[2].Owner = "b" })
+		c.update(func(state *state.State) { state.Partitions[2].Owner = "b" })
 		service := c.startNode("a", defaultMaxOutputSize)
 		c.closeWindows(c.history.settings.Origin.Add(30 * time.Second))
-		c.update(func(state *metadata.State) { state.Partitions[2].Owner, c.reads = "a", nil })
+		c.update(func(state *state.State) { state.Partitions[2].Owner, c.reads = "a", nil })
 		synctest.Wait()
 		require.Equal(t, [][]model.Partition{{2}}, slices.CompactFunc(c.reads, slices.Equal))
 		c.reads = nil
 		c.finish()
 		require.Equal(t, [][]model.Partition{{0, 1, 2, 3}}, slices.CompactFunc(c.reads, slices.Equal))
-		expected := metadata.PartitionProgress{Partition: 2, Epoch: c.GetState().Frontier, Reported: c.cursors[0][2]}
+		expected := state.PartitionProgress{Partition: 2, Epoch: c.GetState().Frontier, Reported: c.cursors[0][2]}
 		require.Equal(t, expected, service.GetStatus().Partitions[2])
 	})
 }
 
 func TestAcquiredPartitionJoinsOthersThatAreBehindTheFrontier(t *testing.T) {
 	runCluster(t, generateHistory(1), func(t *testing.T, c *testCluster) {
-		c.update(func(state *metadata.State) { state.Partitions[2].Owner = "b" })
+		c.update(func(state *state.State) { state.Partitions[2].Owner = "b" })
 		c.startNode("a", defaultMaxOutputSize)
-		c.update(func(state *metadata.State) { state.Frontier = state.Settings.GetEpoch(state.Settings.Origin) + 2 })
+		c.update(func(state *state.State) { state.Frontier = state.Settings.GetEpoch(state.Settings.Origin) + 2 })
 		synctest.Wait()
-		c.update(func(state *metadata.State) {
+		c.update(func(state *state.State) {
 			state.Partitions[2].Owner, state.Frontier, c.reads = "a", state.Frontier+4*maxStepLength, nil
 		})
 		synctest.Wait()
@@ -134,7 +134,7 @@ func TestDownShardDelaysOthersOnlyAtTheOutputBound(t *testing.T) {
 			c.closeWindows(c.history.getEnd())
 			require.Greater(t, slices.Min(c.cursors[0]), c.history.settings.Origin)
 			require.Equal(t, maxOutputSize > 1, slices.Min(c.cursors[0]) >= c.history.getEnd())
-			c.update(func(*metadata.State) { c.downShards = nil })
+			c.update(func(*state.State) { c.downShards = nil })
 			c.finish()
 		})
 	}
@@ -147,14 +147,14 @@ func TestShardThatLostReportsGetsThemAgain(t *testing.T) {
 		cursors, applied := slices.Clone(c.cursors[0]), c.applied[0]
 		c.closeWindows(c.history.settings.Origin.Add(30 * time.Second))
 		c.advanceCursor(15 * time.Second)
-		c.update(func(*metadata.State) { c.cursors[0], c.applied[0] = cursors, applied })
+		c.update(func(*state.State) { c.cursors[0], c.applied[0] = cursors, applied })
 		c.finish()
 	})
 }
 
 func TestOwnerBelowTheWatermarkReplays(t *testing.T) {
 	runCluster(t, generateHistory(4), func(t *testing.T, c *testCluster) {
-		c.assignAll(metadata.Assignment{Owner: "a", Successor: "b"})
+		c.assignAll(state.Assignment{Owner: "a", Successor: "b"})
 		c.startNode("a", defaultMaxOutputSize)
 		successor := c.startNode("b", defaultMaxOutputSize)
 		synctest.Wait()
@@ -166,7 +166,7 @@ func TestOwnerBelowTheWatermarkReplays(t *testing.T) {
 		successor.mutex.Unlock()
 		c.closeWindows(c.history.settings.Origin.Add(50 * time.Second))
 		c.advanceCursor(0)
-		c.assignAll(metadata.Assignment{Owner: "b"})
+		c.assignAll(state.Assignment{Owner: "b"})
 		stalled.publishResults(nil, 0)
 		c.finish()
 		require.Positive(t, getRestartCount(t, successor))
@@ -224,7 +224,7 @@ func TestLookupFollowsAnOwnerChange(t *testing.T) {
 		c.startNode("b", defaultMaxOutputSize)
 		c.closeWindows(c.history.getEnd())
 		c.world.Isolate(c.world.GetMachine("a"))
-		time.AfterFunc(time.Second, func() { c.assignAll(metadata.Assignment{Owner: "b"}) })
+		time.AfterFunc(time.Second, func() { c.assignAll(state.Assignment{Owner: "b"}) })
 		c.checkLookups(model.TimeRange{To: c.history.getEnd()}, 100)
 	})
 }
@@ -238,7 +238,7 @@ func TestExplainTraceListsClosedAndOpenWindows(t *testing.T) {
 	h.buildIndexes()
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
 		c.startNode("a", defaultMaxOutputSize)
-		c.update(func(state *metadata.State) { state.Frontier = h.settings.GetEpoch(second) })
+		c.update(func(state *state.State) { state.Frontier = h.settings.GetEpoch(second) })
 		synctest.Wait()
 		state, err := c.client.ExplainTrace(t.Context(), id)
 		require.NoError(t, err)
@@ -278,15 +278,15 @@ func TestHubIsPagedAndItsMemoryIsReleased(t *testing.T) {
 
 func TestEmptyEpochsOfALongOutageAreSkipped(t *testing.T) {
 	h := newHistory(newTestSettings())
-	sealed := &metadata.Stream{ID: 1, IsSealed: true}
+	sealed := &state.Stream{ID: 1, IsSealed: true}
 	// The second arrival of the trace equals the first one modulo 2^32.
 	for _, arrival := range []model.Time{h.settings.Origin, h.settings.Origin + 1<<32} {
 		h.addRoot(newTraceID(1), arrival, newTraceID(2))
-		sealed.Extents = append(sealed.Extents, metadata.Extent{Epoch: h.settings.GetEpoch(arrival), Size: 1})
+		sealed.Extents = append(sealed.Extents, state.Extent{Epoch: h.settings.GetEpoch(arrival), Size: 1})
 	}
 	h.buildIndexes()
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
-		c.update(func(state *metadata.State) { state.Streams = map[model.StreamID]*metadata.Stream{1: sealed} })
+		c.update(func(current *state.State) { current.Streams = map[model.StreamID]*state.Stream{1: sealed} })
 		c.startNode("a", defaultMaxOutputSize)
 		for range 2 {
 			c.closeWindows(h.getEnd())
@@ -348,7 +348,7 @@ func TestLateSpansOfAConstantTraceIDAreNotRetained(t *testing.T) {
 	h.buildIndexes()
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
 		service := c.startNode("a", defaultMaxOutputSize)
-		c.update(func(state *metadata.State) { state.Frontier = settings.GetEpoch(arrival) })
+		c.update(func(state *state.State) { state.Frontier = settings.GetEpoch(arrival) })
 		synctest.Wait()
 		require.Less(t, service.GetStatus().MemoryBytes, int64(lateCount))
 		c.finish()

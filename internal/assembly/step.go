@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -32,7 +32,7 @@ const (
 // between start, which is the partitions' next epoch, and first are empty.
 type step struct {
 	*Service
-	state              *metadata.State
+	state              *state.State
 	partitions         []*partition
 	start, first, last model.Epoch
 }

@@ -46,7 +46,7 @@ func (p *pipeline) getLoad() admission.Load {
 	}
 }
 
-// getUsageReport returns metadata.NodeStatus.Usage. logBytes includes the checkpoints.
+// getUsageReport returns state.NodeStatus.Usage. logBytes includes the checkpoints.
 func (p *pipeline) getUsageReport(logBytes int64, assembler assembly.Status) *quota.Report {
 	report, diskLimit := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load().getLimit()
 	freeBytes := max(diskLimit*maxRequestDiskPercent/100-p.disk.latest.Load().usedBytes, 1)

@@ -83,7 +83,7 @@ func (s *diskSample) getLimit() int64 {
 	return min(s.budget, s.usedBytes+int64(s.fileSystem.AvailBytes))
 }
 
-// getStoreSpace describes the disk for store. NeedsCompaction is metadata.NodeStatus.IsStoreFull.
+// getStoreSpace describes the disk for store. NeedsCompaction is state.NodeStatus.IsStoreFull.
 func (s *diskSample) getStoreSpace(store *consensus.Service) consensus.DiskSpace {
 	// The other replicas have as much to flush, and may be on the same file system.
 	const sharedFlushCount = 4
@@ -160,13 +160,13 @@ func (m *diskMonitor) checkCopySpace(streamBytes int64, isUrgent bool) error {
 	return sample.checkSpace(requestDivisor)
 }
 
-// getUsagePercent returns metadata.NodeStatus.DiskUsagePercent.
+// getUsagePercent returns state.NodeStatus.DiskUsagePercent.
 func (m *diskMonitor) getUsagePercent() int {
 	sample := m.latest.Load()
 	return int(100 * sample.usedBytes / max(sample.getLimit(), 1))
 }
 
-// getShortage returns metadata.NodeStatus.DiskShortage.
+// getShortage returns state.NodeStatus.DiskShortage.
 func (m *diskMonitor) getShortage() string {
 	if err := m.checkRequestSpace(); err != nil {
 		return err.Error()

@@ -15,6 +15,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -50,7 +51,7 @@ type Node struct {
 func New(config Config) *Node { return &Node{Config: config} }
 
 // GetView returns the node's view of the metadata, or nil until the node has joined the cluster.
-func (n *Node) GetView() metadata.View {
+func (n *Node) GetView() state.View {
 	if n.pipeline.Load() == nil {
 		return nil
 	}
@@ -92,7 +93,7 @@ func (n *Node) runComponents(ctx context.Context, storeID uint64) error {
 }
 
 func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener net.Listener) (err error) {
-	self := metadata.Member{
+	self := state.Member{
 		Process: n.process, Machine: n.Machine, Zone: n.Zone,
 		Address:    n.getAdvertisedAddress(n.Listen.Peer),
 		APIAddress: n.getAdvertisedAddress(n.Listen.API),

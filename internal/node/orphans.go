@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/stream/orphan"
@@ -59,7 +60,7 @@ func (n *Node) collectOrphansAtExit(cause error) (bool, error) {
 // resendOrphansAtExit follows the end of all components with cause. It returns cause unless requests remain.
 func (n *Node) resendOrphansAtExit(ctx context.Context, cause error) error {
 	hasOrphans, err := n.collectOrphansAtExit(cause)
-	if err == nil && (hasOrphans || errors.Is(cause, metadata.ErrRemoved)) {
+	if err == nil && (hasOrphans || errors.Is(cause, state.ErrRemoved)) {
 		err = n.getOrphans().ResendLogs(ctx, n.getPeerNetwork(), n.Logger, nil)
 	}
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"net"
 
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
@@ -204,14 +204,14 @@ func getAssemblyBudget(memoryBudget int64) int64 {
 	return min(share, max(share/2, (memoryBudget-fixedMemory)/8*7))
 }
 
-func (p *pipeline) getNodeStatus() metadata.NodeStatus {
+func (p *pipeline) getNodeStatus() state.NodeStatus {
 	streams, assembler, receiver := p.streams.GetStatus(), p.assembler.GetStatus(), p.receiver.GetStatus()
 	storeBytes, damage := p.node.consensus.GetStoredBytes(), p.node.consensus.GetDamage()
 	storeSpace := p.disk.latest.Load().getStoreSpace(p.node.consensus)
 	// The runs that spare a takeover their derivation get a part of what assembly leaves of its share.
 	assemblyBudget := getAssemblyBudget(p.node.MemoryBudget)
 	p.streams.SetCacheBudget(min(assemblyBudget/runCacheDivisor, assemblyBudget-assembler.MemoryBytes))
-	return metadata.NodeStatus{
+	return state.NodeStatus{
 		IsWritable:       streams.IsWritable,
 		LacksStandby:     !streams.HasStandby,
 		IsDiskFailed:     streams.IsDiskFailed,
@@ -236,7 +236,7 @@ func (p *pipeline) getNodeStatus() metadata.NodeStatus {
 		HasClosedPorts:   p.receiver.HasClosedPorts(),
 		IsOverloaded:     p.receiver.IsOverloaded(),
 		Usage:            p.getUsageReport(streams.StoredBytes+assembler.CheckpointBytes, assembler),
-		Counters:         metadata.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
+		Counters:         state.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
 		Partitions:       assembler.Partitions,
 		Checkpoints:      assembler.Checkpoints,

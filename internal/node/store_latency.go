@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 )
 
@@ -14,7 +14,7 @@ const storeProbeInterval = 250 * time.Millisecond
 // reads that could show its recovery.
 func (n *Node) probeSlowStore(ctx context.Context) error {
 	for host.Sleep(ctx, storeProbeInterval) == nil {
-		if n.storeDisk.GetLatency() > metadata.SuspectDiskLatency {
+		if n.storeDisk.GetLatency() > state.SuspectDiskLatency {
 			// Only the durations matter. The store's own operations report a failed or full disk.
 			_ = n.storeDisk.ProbeLatency(n.storeDisk.PathJoin(n.getPath("raft"), "probe"))
 		}

@@ -28,6 +28,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/httperror"
 	"flowdedup/internal/platform/priority"
@@ -46,9 +47,9 @@ const (
 
 // Metadata is the part of metadata.Service that the reads use.
 type Metadata interface {
-	metadata.View
-	FetchState(ctx context.Context) (*metadata.State, error)
-	GetCounters(ctx context.Context) (metadata.Counters, error)
+	state.View
+	FetchState(ctx context.Context) (*state.State, error)
+	GetCounters(ctx context.Context) (state.Counters, error)
 }
 
 // Config holds the dependencies that exist before the node has joined.

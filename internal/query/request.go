@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -26,7 +26,7 @@ type Request struct {
 	Gate       *priority.Gate
 	Parameters *Parameters
 	// State includes every change that was committed before the request began.
-	State   *metadata.State
+	State   *state.State
 	Decoder shape.Decoder
 	handler *Handler
 	// timer cancels the request after readTimeout without progress.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 )
 
 func TestNodeAtAHoldersAddressDoesNotAnswerForIt(t *testing.T) {
@@ -21,7 +21,7 @@ func TestNodeAtAHoldersAddressDoesNotAnswerForIt(t *testing.T) {
 			c.writer.replaceDisk()
 			// The follower has restarted once, so the writer asks it for its part of an open stream.
 			c.follower.process.RunID++
-			c.metadata.updateState(func(state *metadata.State) {
+			c.metadata.updateState(func(state *state.State) {
 				member := *state.Members[c.follower.process.Node]
 				member.Process = c.follower.process
 				state.Members[member.Process.Node] = &member

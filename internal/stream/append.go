@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/bufferpool"
@@ -109,7 +109,7 @@ func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (Commi
 
 func (s *Service) checkWritable() error {
 	if status := s.GetStatus(); status.IsDiskFailed ||
-		!status.IsWritable && status.WriteLatency > metadata.SlowDiskLatency {
+		!status.IsWritable && status.WriteLatency > state.SlowDiskLatency {
 		return errDiskFailed
 	} else if !status.IsWritable {
 		return errNoFollower
@@ -143,7 +143,7 @@ func (g *commitGroup) waitForCommit(ctx context.Context) error {
 }
 
 func (q *appendQueue) addRecord(
-	catalog metadata.StreamCatalog, clock host.Clock, payload otlp.Payload, batch *summary.Batch,
+	catalog state.StreamCatalog, clock host.Clock, payload otlp.Payload, batch *summary.Batch,
 ) (*commitGroup, model.Time, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -186,7 +186,7 @@ func (q *appendQueue) isFull() bool {
 }
 
 // getOpenGroup returns the last group if size more bytes fit in it, otherwise a new one.
-func (q *appendQueue) getOpenGroup(state *metadata.State, rules model.EpochRules, size int64) *commitGroup {
+func (q *appendQueue) getOpenGroup(state *state.State, rules model.EpochRules, size int64) *commitGroup {
 	if len(q.groups) > 0 {
 		last := q.groups[len(q.groups)-1]
 		if last.epoch == q.epoch && last.rules.GetVersion() == rules.GetVersion() && last.size+size <= maxGroupSize {
@@ -233,7 +233,7 @@ func (q *appendQueue) getDelay() time.Duration {
 
 // takeGroup removes the oldest group, if there is one. No queued or future request, including that
 // group's, arrives before openEpoch.
-func (q *appendQueue) takeGroup(view metadata.View) (group *commitGroup, openEpoch model.Epoch) {
+func (q *appendQueue) takeGroup(view state.View) (group *commitGroup, openEpoch model.Epoch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.groups) == 0 {

@@ -8,28 +8,28 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 // sharedState stands in for the metadata group: every node sees each change at once.
 type sharedState struct {
 	mutex   sync.Mutex
-	state   *metadata.State
+	state   *state.State
 	changed chan struct{}
 }
 
 func newSharedState() *sharedState {
 	shared := &sharedState{changed: make(chan struct{})}
-	shared.state = &metadata.State{
+	shared.state = &state.State{
 		FormatVersion: model.LatestFormatVersion,
 		Settings: model.Settings{
 			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second,
 			EpochLength: time.Second, ReportInterval: time.Second, PartitionCount: 4, ShardCount: 1,
 		},
 		Identity: model.IdentityHistory{{}},
-		Members:  map[model.NodeID]*metadata.Member{},
-		Streams:  map[model.StreamID]*metadata.Stream{},
+		Members:  map[model.NodeID]*state.Member{},
+		Streams:  map[model.StreamID]*state.Stream{},
 		Cursor:   shared.GetTime(),
 	}
 	return shared
@@ -37,22 +37,22 @@ func newSharedState() *sharedState {
 
 func (s *sharedState) GetTime() model.Time { return model.Time(time.Now().UnixMilli()) }
 
-func (s *sharedState) GetState() *metadata.State {
+func (s *sharedState) GetState() *state.State {
 	state, _ := s.WatchState()
 	return state
 }
 
-func (s *sharedState) WatchState() (*metadata.State, <-chan struct{}) {
+func (s *sharedState) WatchState() (*state.State, <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.state, s.changed
 }
 
-func (s *sharedState) updateState(update func(*metadata.State)) {
+func (s *sharedState) updateState(update func(*state.State)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	old := s.state
-	s.state = &metadata.State{
+	s.state = &state.State{
 		Settings: old.Settings, Identity: old.Identity, Members: maps.Clone(old.Members), Streams: maps.Clone(old.Streams),
 		LastStreamID: old.LastStreamID, Cursor: old.Cursor, Losses: slices.Clone(old.Losses),
 		FormatVersion: old.FormatVersion,
@@ -62,8 +62,8 @@ func (s *sharedState) updateState(update func(*metadata.State)) {
 	s.changed = make(chan struct{})
 }
 
-func (s *sharedState) updateStream(id model.StreamID, update func(*metadata.State, *metadata.Stream)) {
-	s.updateState(func(state *metadata.State) {
+func (s *sharedState) updateStream(id model.StreamID, update func(*state.State, *state.Stream)) {
+	s.updateState(func(state *state.State) {
 		updated := *state.Streams[id]
 		updated.Copies, updated.Extents = slices.Clone(updated.Copies), slices.Clone(updated.Extents)
 		update(state, &updated)
@@ -71,7 +71,7 @@ func (s *sharedState) updateStream(id model.StreamID, update func(*metadata.Stat
 	})
 }
 
-// catalog is one process's metadata.StreamCatalog.
+// catalog is one process's state.StreamCatalog.
 type catalog struct {
 	*sharedState
 	process model.Process
@@ -81,18 +81,18 @@ type catalog struct {
 	clockError *atomic.Int64
 }
 
-func (c catalog) ReadClock() metadata.ClockReading {
+func (c catalog) ReadClock() state.ClockReading {
 	now := c.GetTime() + model.Time(c.clockError.Load())
-	return metadata.ClockReading{Time: now, Earliest: now, Latest: now}
+	return state.ClockReading{Time: now, Earliest: now, Latest: now}
 }
 
 func (c catalog) SynchronizeClock() { c.clockError.Store(0) }
 
-func (c catalog) OpenStream(_ context.Context, follower model.Process) (*metadata.Stream, error) {
-	opened := &metadata.Stream{
-		Writer: c.process, Follower: follower, Copies: []metadata.Copy{{Node: c.process.Node}, {Node: follower.Node}},
+func (c catalog) OpenStream(_ context.Context, follower model.Process) (*state.Stream, error) {
+	opened := &state.Stream{
+		Writer: c.process, Follower: follower, Copies: []state.Copy{{Node: c.process.Node}, {Node: follower.Node}},
 	}
-	c.updateState(func(state *metadata.State) {
+	c.updateState(func(state *state.State) {
 		state.LastStreamID++
 		opened.ID, opened.FirstEpoch = state.LastStreamID, state.Settings.GetEpoch(c.GetTime())
 		state.Streams[opened.ID] = opened
@@ -100,38 +100,38 @@ func (c catalog) OpenStream(_ context.Context, follower model.Process) (*metadat
 	return opened, nil
 }
 
-func (c catalog) SealStream(_ context.Context, seal metadata.Seal) error {
+func (c catalog) SealStream(_ context.Context, seal state.Seal) error {
 	if err := c.lifetime.Err(); err != nil {
 		return err
 	}
-	c.updateStream(seal.Stream, func(state *metadata.State, sealed *metadata.Stream) {
+	c.updateStream(seal.Stream, func(current *state.State, sealed *state.Stream) {
 		if sealed.IsSealed {
 			return
 		}
 		sealed.IsSealed, sealed.Extents, sealed.Tail = true, seal.Extents, seal.Tail
-		for node := range state.Members {
+		for node := range current.Members {
 			if seal.Tail != nil && !sealed.HasCopy(node) {
-				sealed.Copies = append(sealed.Copies, metadata.Copy{Node: node, IsTailOnly: true})
+				sealed.Copies = append(sealed.Copies, state.Copy{Node: node, IsTailOnly: true})
 			}
 		}
 		if seal.MayHaveLostData {
-			state.Losses = append(state.Losses, model.TimeRange{})
+			current.Losses = append(current.Losses, model.TimeRange{})
 		}
 	})
 	return nil
 }
 
 func (c catalog) ConfirmCopy(_ context.Context, id model.StreamID) error {
-	c.updateStream(id, func(_ *metadata.State, confirmed *metadata.Stream) {
+	c.updateStream(id, func(_ *state.State, confirmed *state.Stream) {
 		setConfirmed(confirmed, c.process.Node, true)
 	})
 	return nil
 }
 
 func (c catalog) ConfirmTail(_ context.Context, id model.StreamID) error {
-	c.updateStream(id, func(_ *metadata.State, confirmed *metadata.Stream) {
+	c.updateStream(id, func(_ *state.State, confirmed *state.Stream) {
 		if tail := confirmed.Tail; tail != nil && tail.Holder == "" {
-			confirmed.Tail = &metadata.Tail{FirstEpoch: tail.FirstEpoch, Holder: c.process.Node}
+			confirmed.Tail = &state.Tail{FirstEpoch: tail.FirstEpoch, Holder: c.process.Node}
 		} else if tail != nil && tail.Holder != c.process.Node {
 			confirmed.Tail = nil
 		}
@@ -139,20 +139,20 @@ func (c catalog) ConfirmTail(_ context.Context, id model.StreamID) error {
 	return nil
 }
 
-func (c catalog) TruncateExtent(_ context.Context, id model.StreamID, truncated metadata.Extent) error {
-	c.updateStream(id, func(state *metadata.State, damaged *metadata.Stream) {
+func (c catalog) TruncateExtent(_ context.Context, id model.StreamID, truncated state.Extent) error {
+	c.updateStream(id, func(current *state.State, damaged *state.Stream) {
 		for index, extent := range damaged.Extents {
 			if extent.Epoch == truncated.Epoch {
 				damaged.Extents[index] = truncated
 			}
 		}
-		damaged.Extents = slices.DeleteFunc(damaged.Extents, func(extent metadata.Extent) bool { return extent.Size == 0 })
-		state.Losses = append(state.Losses, model.TimeRange{})
+		damaged.Extents = slices.DeleteFunc(damaged.Extents, func(extent state.Extent) bool { return extent.Size == 0 })
+		current.Losses = append(current.Losses, model.TimeRange{})
 	})
 	return nil
 }
 
-func setConfirmed(stream *metadata.Stream, node model.NodeID, isConfirmed bool) {
+func setConfirmed(stream *state.Stream, node model.NodeID, isConfirmed bool) {
 	for index := range stream.Copies {
 		if stream.Copies[index].Node == node {
 			stream.Copies[index].IsConfirmed = isConfirmed

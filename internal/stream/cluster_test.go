@@ -16,7 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -83,11 +83,11 @@ func (c *testCluster) startNode(node *testNode) {
 	node.process.RunID++
 	id := node.process.Node
 	machine, logger, address := node.Start(), slog.New(slog.DiscardHandler), node.String()+":1"
-	c.metadata.updateState(func(state *metadata.State) {
-		state.Members[id] = &metadata.Member{Process: node.process, Address: address, Machine: string(id), Zone: node.zone}
+	c.metadata.updateState(func(current *state.State) {
+		current.Members[id] = &state.Member{Process: node.process, Address: address, Machine: string(id), Zone: node.zone}
 	})
 	for streamID := range c.metadata.GetState().Streams {
-		c.metadata.updateStream(streamID, func(_ *metadata.State, held *metadata.Stream) { setConfirmed(held, id, false) })
+		c.metadata.updateStream(streamID, func(_ *state.State, held *state.Stream) { setConfirmed(held, id, false) })
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	peers := transport.New(machine.Network, logger)

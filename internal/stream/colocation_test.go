@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -25,13 +25,13 @@ func (c *testCluster) addZone(nodeCount int) (nodes []*testNode) {
 		nodes = append(nodes, node)
 	}
 	time.Sleep(time.Second)
-	c.metadata.updateState(func(*metadata.State) {}) // followerCache expires only with a new state.
+	c.metadata.updateState(func(*state.State) {}) // followerCache expires only with a new state.
 	time.Sleep(2 * settleTime)
 	return nodes
 }
 
 // appendAndFindStream appends a request and returns the stream that has committed it.
-func (c *testCluster) appendAndFindStream() *metadata.Stream {
+func (c *testCluster) appendAndFindStream() *state.Stream {
 	previousEnds := c.writer.service.GetStatus().Ends
 	require.NoError(c.t, c.appendRequest())
 	for id, end := range c.writer.service.GetStatus().Ends {
@@ -43,7 +43,7 @@ func (c *testCluster) appendAndFindStream() *metadata.Stream {
 	return nil
 }
 
-func (c *testCluster) getFollowerZone(stream *metadata.Stream) string {
+func (c *testCluster) getFollowerZone(stream *state.Stream) string {
 	return c.metadata.GetState().Members[stream.Follower.Node].Zone
 }
 

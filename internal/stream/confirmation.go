@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -25,7 +25,7 @@ type arrivalBounds struct {
 }
 
 // addArrival records reading, which was taken after the monotonic time readAt.
-func (b *arrivalBounds) addArrival(reading metadata.ClockReading, readAt time.Duration) {
+func (b *arrivalBounds) addArrival(reading state.ClockReading, readAt time.Duration) {
 	if b.firstLatest == 0 {
 		b.firstLatest, b.firstReadAt = reading.Latest, readAt
 	}
@@ -34,8 +34,8 @@ func (b *arrivalBounds) addArrival(reading metadata.ClockReading, readAt time.Du
 
 // isConfirmedBy reports whether response, which came at the monotonic time receivedAt, agrees with the arrivals.
 func (b arrivalBounds) isConfirmedBy(response *appendResponse, receivedAt time.Duration) bool {
-	isPostdated := b.lastEarliest.Sub(response.Latest) > metadata.ClockTolerance
-	isBackdated := response.Earliest.Sub(b.firstLatest)-(receivedAt-b.firstReadAt) > metadata.ClockTolerance
+	isPostdated := b.lastEarliest.Sub(response.Latest) > state.ClockTolerance
+	isBackdated := response.Earliest.Sub(b.firstLatest)-(receivedAt-b.firstReadAt) > state.ClockTolerance
 	return isFromVersion5(response) || !isPostdated && !isBackdated
 }
 

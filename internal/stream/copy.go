@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/stream/epochlog"
@@ -38,7 +38,7 @@ type copyResponse struct{ transport.Attachment }
 // copyLog takes each block from any copy that has it, so two copies that are damaged in different
 // blocks repair each other. isReleased is true for a log that is needed only to derive its runs.
 func (s *Service) copyLog(
-	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isReleased bool,
+	ctx context.Context, stream *state.Stream, derivation epochlog.Derivation, isReleased bool,
 ) error {
 	err := s.store.RestoreLog(derivation.Key, derivation.LogSize, func(offset int64) ([]byte, error) {
 		return s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.LogFile, offset, isReleased}, false)
@@ -51,7 +51,7 @@ func (s *Service) copyLog(
 
 // copyIndex copies an index. If hasLog, it could be derived instead, and need not have the runs.
 func (s *Service) copyIndex(
-	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, hasLog bool,
+	ctx context.Context, stream *state.Stream, derivation epochlog.Derivation, hasLog bool,
 ) error {
 	encoded, err := s.readFromAnyCopy(ctx, stream, &copyRequest{derivation, epochlog.IndexFile, 0, !hasLog}, hasLog)
 	if err != nil {
@@ -65,7 +65,7 @@ func (s *Service) copyIndex(
 // readFromAnyCopy returns lostDataError only if every copy, including this node's, answers that it
 // lacks the data. If isOptional, it skips the holders that failed recently.
 func (s *Service) readFromAnyCopy(
-	ctx context.Context, stream *metadata.Stream, request *copyRequest, isOptional bool,
+	ctx context.Context, stream *state.Stream, request *copyRequest, isOptional bool,
 ) ([]byte, error) {
 	s.yieldBeforeCopy(ctx, request)
 	state, failure := s.config.Catalog.GetState(), error(lostDataError{request.Offset})
@@ -106,7 +106,7 @@ func (s *Service) handleCopy(ctx context.Context, request *copyRequest) (*copyRe
 // readWholeIndex derives a missing index, because a holder that has only the log, such as that of a tail, has not lost
 // the data.
 func (s *Service) readWholeIndex(derivation epochlog.Derivation, needsRuns bool) (encoded []byte, err error) {
-	extent := metadata.Extent{Epoch: derivation.Epoch, Size: derivation.LogSize}
+	extent := state.Extent{Epoch: derivation.Epoch, Size: derivation.LogSize}
 	local := getDerivation(s.config.Catalog.GetState(), derivation.Stream, extent)
 	if local.RulesVersion != derivation.RulesVersion {
 		return nil, fmt.Errorf("rules version of %v is %d, not %d", local.Key, local.RulesVersion, derivation.RulesVersion)

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 )
 
 // fallbackCandidateCount bounds the further members that one reconciliation tries, each for up to probeTimeout.
@@ -12,14 +12,14 @@ const fallbackCandidateCount = 4
 
 // addFallbackFollowers appends other members to candidates if too few of those work. A partial partition can separate
 // the writer from all of them while none is marked down.
-func (o *outputSet) addFallbackFollowers(state *metadata.State, candidates []*metadata.Member) []*metadata.Member {
-	hasFailed := func(member *metadata.Member) bool {
+func (o *outputSet) addFallbackFollowers(current *state.State, candidates []*state.Member) []*state.Member {
+	hasFailed := func(member *state.Member) bool {
 		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
 	}
 	if len(slices.DeleteFunc(slices.Clone(candidates), hasFailed)) >= outputCount {
 		return candidates
 	}
-	all := state.ListAllFollowers(o.service.config.Process.Node)
+	all := current.ListAllFollowers(o.service.config.Process.Node)
 	machineFailures, zoneFailures := map[string]int{}, map[string]int{}
 	for _, member := range all {
 		if hasFailed(member) {
@@ -28,15 +28,15 @@ func (o *outputSet) addFallbackFollowers(state *metadata.State, candidates []*me
 		}
 	}
 	// getCost keeps the current followers, and otherwise avoids the failure domains of the members that have failed.
-	getCost := func(member *metadata.Member) int {
+	getCost := func(member *state.Member) int {
 		if o.findStream(func(stream *outputStream) bool { return stream.follower.Process == member.Process }) != nil {
 			return -1
 		}
 		return len(all)*machineFailures[member.Machine] + zoneFailures[member.Zone]
 	}
-	others := slices.DeleteFunc(slices.Clone(all), func(m *metadata.Member) bool { return slices.Contains(candidates, m) })
+	others := slices.DeleteFunc(slices.Clone(all), func(m *state.Member) bool { return slices.Contains(candidates, m) })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	slices.SortStableFunc(others, func(a, b *metadata.Member) int { return getCost(a) - getCost(b) })
-	others = o.preferSeparatedFollowers(state, others, func(member *metadata.Member) bool { return !hasFailed(member) })
+	slices.SortStableFunc(others, func(a, b *state.Member) int { return getCost(a) - getCost(b) })
+	others = o.preferSeparatedFollowers(current, others, func(member *state.Member) bool { return !hasFailed(member) })
 	return slices.Concat(candidates, others[:min(fallbackCandidateCount, len(others))])
 }

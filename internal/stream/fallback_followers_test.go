@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -40,7 +40,7 @@ func TestWriterUsesOtherFollowersWhileItsCandidatesAreUnreachable(t *testing.T) 
 		require.ElementsMatch(t, fallbacks, waitForFollowers())
 		require.Equal(t, lastID, c.metadata.GetState().LastStreamID)
 
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			member := *state.Members[fallbacks[0]]
 			member.IsDraining = true
 			state.Members[fallbacks[0]] = &member

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
@@ -62,7 +62,7 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, ma
 		}
 	}
 	// A stream that this node's metadata does not have yet must not be taken for a lost one.
-	s.repeatOnChange(ctx, maxReadRetryDelay, func(state *metadata.State) bool { return state.LastStreamID < lastStreamID })
+	s.repeatOnChange(ctx, maxReadRetryDelay, func(state *state.State) bool { return state.LastStreamID < lastStreamID })
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -101,11 +101,11 @@ func (r *fragmentRead) getSizeShare(streamCount, fragmentCount int) int {
 	return max(r.maxSize*fragmentCount/r.fragmentCount, r.maxSize*streamCount/len(r.pending))
 }
 
-func (r *fragmentRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
-	var streams []*metadata.Stream
-	watermark := state.GetBodyWatermark()
+func (r *fragmentRead) listPendingStreams(current *state.State) ([]*state.Stream, error) {
+	var streams []*state.Stream
+	watermark := current.GetBodyWatermark()
 	for id, pending := range r.pending {
-		stream, remaining := state.Streams[id], pending[:0]
+		stream, remaining := current.Streams[id], pending[:0]
 		for _, fragment := range pending {
 			switch {
 			case *fragment.result != nil:

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,17 +16,17 @@ const maxLifetimePerMemberPair = 200 * time.Microsecond
 
 // followerCache holds a result of State.ListFollowers until it expires or one of its members changes.
 type followerCache struct {
-	followers []*metadata.Member
-	state     *metadata.State
+	followers []*state.Member
+	state     *state.State
 	expiresAt time.Time
 }
 
-func (c *followerCache) listFollowers(state *metadata.State, writer model.NodeID) []*metadata.Member {
-	hasChanged := func(member *metadata.Member) bool { return state.Members[member.Process.Node] != member }
+func (c *followerCache) listFollowers(current *state.State, writer model.NodeID) []*state.Member {
+	hasChanged := func(member *state.Member) bool { return current.Members[member.Process.Node] != member }
 	isUsable := len(c.followers) >= outputCount && !slices.ContainsFunc(c.followers, hasChanged)
-	if c.state != state && (!isUsable || !time.Now().Before(c.expiresAt)) {
-		maxLifetime := time.Duration(len(state.Members)*len(state.Members)) * maxLifetimePerMemberPair
-		*c = followerCache{state.ListFollowers(writer), state, time.Now().Add(rand.N(1 + maxLifetime))}
+	if c.state != current && (!isUsable || !time.Now().Before(c.expiresAt)) {
+		maxLifetime := time.Duration(len(current.Members)*len(current.Members)) * maxLifetimePerMemberPair
+		*c = followerCache{current.ListFollowers(writer), current, time.Now().Add(rand.N(1 + maxLifetime))}
 	}
 	return c.followers
 }

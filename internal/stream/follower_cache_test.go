@@ -8,24 +8,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 func TestLargeClusterChangesFollowersGraduallyUnlessOneFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		state := &metadata.State{Members: map[model.NodeID]*metadata.Member{}}
-		setMember := func(member metadata.Member) {
-			state = &metadata.State{Members: state.Members}
-			state.Members[member.Process.Node] = &member
+		current := &state.State{Members: map[model.NodeID]*state.Member{}}
+		setMember := func(member state.Member) {
+			current = &state.State{Members: current.Members}
+			current.Members[member.Process.Node] = &member
 		}
 		for index := range 1000 {
-			setMember(metadata.Member{Process: model.Process{Node: model.NodeID(fmt.Sprint(index))}})
+			setMember(state.Member{Process: model.Process{Node: model.NodeID(fmt.Sprint(index))}})
 		}
 		caches := make([]followerCache, 50)
 		countWriters := func(follower model.NodeID) (count int) {
 			for index := range caches {
-				if caches[index].listFollowers(state, model.NodeID(fmt.Sprint(index)))[0].Process.Node == follower {
+				if caches[index].listFollowers(current, model.NodeID(fmt.Sprint(index)))[0].Process.Node == follower {
 					count++
 				}
 			}
@@ -34,7 +34,7 @@ func TestLargeClusterChangesFollowersGraduallyUnlessOneFails(t *testing.T) {
 		require.Zero(t, countWriters("added"))
 
 		// Every writer prefers the only member of another zone.
-		added := metadata.Member{Process: model.Process{Node: "added"}, Zone: "other"}
+		added := state.Member{Process: model.Process{Node: "added"}, Zone: "other"}
 		setMember(added)
 		time.Sleep(5 * time.Second)
 		require.Less(t, countWriters("added"), len(caches)/2)

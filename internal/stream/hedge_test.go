@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -101,7 +101,7 @@ func (c *testCluster) startConsecutiveCommits(secondID model.TraceID) stream.Com
 }
 
 func (c *testCluster) setFormatVersion(version model.FormatVersion) {
-	c.metadata.updateState(func(state *metadata.State) { state.FormatVersion = version })
+	c.metadata.updateState(func(state *state.State) { state.FormatVersion = version })
 }
 
 func TestEqualRequestsOfOneArrivalAreCommittedOnOneStreamAtFormatVersion5(t *testing.T) {

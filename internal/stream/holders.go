@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -37,7 +37,7 @@ var ErrTooLarge = errors.New("the result of the read is too large")
 // streamRead is a read from several streams that any of each stream's copies can answer.
 type streamRead interface {
 	// listPendingStreams returns the streams that have yet to answer. It is not called concurrently.
-	listPendingStreams(state *metadata.State) ([]*metadata.Stream, error)
+	listPendingStreams(state *state.State) ([]*state.Stream, error)
 	// readFromHolder reads what the holder can provide. Concurrent calls have disjoint streams.
 	readFromHolder(ctx context.Context, peer transport.Peer, streams []model.StreamID) error
 }
@@ -90,15 +90,15 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 }
 
 // rankCopies returns the stream's copies with the holder of its tail first, and those on unreachable nodes last.
-func (s *Service) rankCopies(state *metadata.State, stream *metadata.Stream) []metadata.Copy {
-	copies := moveToEnd(stream.Copies, func(listed metadata.Copy) bool {
+func (s *Service) rankCopies(current *state.State, stream *state.Stream) []state.Copy {
+	copies := moveToEnd(stream.Copies, func(listed state.Copy) bool {
 		return stream.Tail != nil && listed.Node != stream.Tail.Holder
 	})
-	copies = moveToEnd(copies, func(listed metadata.Copy) bool {
+	copies = moveToEnd(copies, func(listed state.Copy) bool {
 		return s.failedHolders.hasFailedWithin(listed.Node, failurePenalty)
 	})
-	return moveToEnd(copies, func(listed metadata.Copy) bool {
-		member := state.Members[listed.Node]
+	return moveToEnd(copies, func(listed state.Copy) bool {
+		member := current.Members[listed.Node]
 		return member == nil || member.IsDown
 	})
 }
@@ -106,7 +106,7 @@ func (s *Service) rankCopies(state *metadata.State, stream *metadata.Stream) []m
 // callHolder runs call with the holder's address. A read may take long, so call is cancelled before
 // timeout only if the holder fails a probe.
 func (s *Service) callHolder(
-	ctx context.Context, state *metadata.State, holder model.NodeID, timeout time.Duration,
+	ctx context.Context, state *state.State, holder model.NodeID, timeout time.Duration,
 	call func(ctx context.Context, peer transport.Peer) error,
 ) error {
 	peer := state.GetPeer(holder)
@@ -131,7 +131,7 @@ func (s *Service) callHolder(
 }
 
 // hasRecords reports whether the stream may have records in [first, last]. A nil stream has none.
-func hasRecords(stream *metadata.Stream, first, last model.Epoch) bool {
+func hasRecords(stream *state.Stream, first, last model.Epoch) bool {
 	if stream == nil || stream.FirstEpoch > last {
 		return false
 	}

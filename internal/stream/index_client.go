@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/bufferpool"
@@ -102,15 +102,15 @@ type indexRead struct {
 	// partitionOffset is the index in result of the first partition of request.
 	partitionOffset int
 	// relays is set for a read that asks relays first. cell is set for a relay's own read, and limits the streams.
-	relays map[metadata.RelayCell][]model.NodeID
-	cell   *metadata.RelayCell
+	relays map[state.RelayCell][]model.NodeID
+	cell   *state.RelayCell
 
 	isAnswered map[model.StreamID]bool
 	isTooLarge bool
 }
 
 func (s *Service) newIndexRead(
-	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
+	state *state.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
 ) *indexRead {
 	return &indexRead{
 		transport: s.config.Transport, result: result, isAnswered: map[model.StreamID]bool{},
@@ -120,15 +120,15 @@ func (s *Service) newIndexRead(
 	}
 }
 
-func (r *indexRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
-	if r.request.First < state.GetIndexWatermark() {
+func (r *indexRead) listPendingStreams(current *state.State) ([]*state.Stream, error) {
+	if r.request.First < current.GetIndexWatermark() {
 		return nil, ErrReleased
 	}
 	if r.isTooLarge {
 		return nil, ErrTooLarge
 	}
-	var pending []*metadata.Stream
-	for id, stream := range state.Streams {
+	var pending []*state.Stream
+	for id, stream := range current.Streams {
 		isSelected := r.cell == nil || r.cell.HasStream(stream)
 		if isSelected && !r.isAnswered[id] && hasRecords(stream, r.request.First, r.request.Last) {
 			if stream.IsTailEpoch(r.request.Last) {
@@ -194,13 +194,13 @@ type serviceRead struct {
 	services  *[]summary.Service
 }
 
-func (r *serviceRead) listPendingStreams(state *metadata.State) ([]*metadata.Stream, error) {
-	stream := state.Streams[r.key.Stream]
+func (r *serviceRead) listPendingStreams(current *state.State) ([]*state.Stream, error) {
+	stream := current.Streams[r.key.Stream]
 	switch {
-	case r.services == nil && r.key.Epoch < state.GetIndexWatermark():
+	case r.services == nil && r.key.Epoch < current.GetIndexWatermark():
 		return nil, ErrReleased
 	case r.services == nil && hasRecords(stream, r.key.Epoch, r.key.Epoch):
-		return []*metadata.Stream{stream}, nil
+		return []*state.Stream{stream}, nil
 	default:
 		return nil, nil
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -65,7 +65,7 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 	}
 	response := &readRunsResponse{}
 	pending, deadline := request.Streams, time.Now().Add(publicationWait)
-	s.repeatOnChange(ctx, publicationWait, func(state *metadata.State) bool {
+	s.repeatOnChange(ctx, publicationWait, func(state *state.State) bool {
 		if state.GetEpochRules(request.Last).GetVersion() == request.RulesVersion {
 			pending = slices.DeleteFunc(pending, func(id model.StreamID) bool {
 				extents, isFinal := s.replicas.getFinalExtents(id, request.First, request.Last)
@@ -86,7 +86,7 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 
 // appendStreamRuns adds the stream to response, unless one of its extents is unreadable or does not fit.
 func (s *Service) appendStreamRuns(
-	ctx context.Context, response *readRunsResponse, id model.StreamID, extents []metadata.Extent,
+	ctx context.Context, response *readRunsResponse, id model.StreamID, extents []state.Extent,
 	partitions []model.Partition,
 ) {
 	var indexes []indexSizes
@@ -166,7 +166,7 @@ func (s *Service) useFinalIndex(key epochlog.Key, use func(epochlog.Index) error
 
 // useIndex calls use with the extent's index. If the index is missing or use finds it damaged, it
 // is derived from the log and use is called again.
-func (s *Service) useIndex(id model.StreamID, extent metadata.Extent, use func(epochlog.Index) error) error {
+func (s *Service) useIndex(id model.StreamID, extent state.Extent, use func(epochlog.Index) error) error {
 	state := s.config.Catalog.GetState()
 	derivation := getDerivation(state, id, extent)
 	if err := s.store.UseIndex(derivation, use); !isDamage(err) {
@@ -185,7 +185,7 @@ func (s *Service) useIndex(id model.StreamID, extent metadata.Extent, use func(e
 	return use(derived.(epochlog.Index))
 }
 
-func getDerivation(state *metadata.State, id model.StreamID, extent metadata.Extent) epochlog.Derivation {
+func getDerivation(state *state.State, id model.StreamID, extent state.Extent) epochlog.Derivation {
 	return epochlog.Derivation{
 		Key:            epochlog.Key{Stream: id, Epoch: extent.Epoch},
 		LogSize:        extent.Size,

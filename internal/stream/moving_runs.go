@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
 )
@@ -17,7 +17,7 @@ const partialIndexLifetime = 15 * time.Second
 // useRuns is useIndex for a reader of the runs of partitions. A takeover needs only a small part of the failed node's
 // stream, so if the runs must be derived and all of partitions are moving, it derives only those of the moving ones.
 func (s *Service) useRuns(
-	id model.StreamID, extent metadata.Extent, partitions []model.Partition, use func(epochlog.Index) error,
+	id model.StreamID, extent state.Extent, partitions []model.Partition, use func(epochlog.Index) error,
 ) error {
 	state := s.config.Catalog.GetState()
 	isStaying := func(partition model.Partition) bool { return !state.IsMoving(partition) }
@@ -38,7 +38,7 @@ func (s *Service) useRuns(
 }
 
 // getPartialIndex returns an index with the runs of the moving partitions, and keeps it for their other owners.
-func (s *Service) getPartialIndex(state *metadata.State, derivation epochlog.Derivation) (epochlog.Index, error) {
+func (s *Service) getPartialIndex(state *state.State, derivation epochlog.Derivation) (epochlog.Index, error) {
 	if cached, isCached := s.partialIndexes.Load(derivation); isCached {
 		return cached.(epochlog.Index), nil
 	}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -30,7 +30,7 @@ var (
 // outputStream is a stream that this process writes.
 type outputStream struct {
 	*replica
-	follower     *metadata.Member
+	follower     *state.Member
 	firstEpoch   model.Epoch
 	openedAt     time.Time
 	publications chan *publishRequest
@@ -55,8 +55,8 @@ func (o *outputSet) listStreams() []*outputStream {
 }
 
 // listEnds returns the last committed extent of each stream that has one.
-func (o *outputSet) listEnds() map[model.StreamID]metadata.Extent {
-	ends := map[model.StreamID]metadata.Extent{}
+func (o *outputSet) listEnds() map[model.StreamID]state.Extent {
+	ends := map[model.StreamID]state.Extent{}
 	for _, stream := range o.listStreams() {
 		if end := stream.getLastExtent(); end.Size > 0 {
 			ends[stream.id] = end
@@ -75,7 +75,7 @@ func (o *outputSet) findStream(isSuitable func(*outputStream) bool) *outputStrea
 	return nil
 }
 
-func (o *outputSet) isFollower(member *metadata.Member) bool {
+func (o *outputSet) isFollower(member *state.Member) bool {
 	return o.findStream(func(stream *outputStream) bool { return stream.follower.Process == member.Process }) != nil
 }
 
@@ -95,29 +95,29 @@ func (o *outputSet) hasStandby() bool {
 }
 
 func (o *outputSet) run(ctx context.Context) {
-	o.service.repeatOnChange(ctx, followerRetryDelay, func(state *metadata.State) bool {
+	o.service.repeatOnChange(ctx, followerRetryDelay, func(state *state.State) bool {
 		o.reconcileStreams(ctx, state)
 		return true
 	})
 }
 
 // checkWriter returns the reason for which self must have no open stream, if any.
-func (o *outputSet) checkWriter(state *metadata.State, self *metadata.Member) error {
-	fault, health := state.GetEvictionFault(o.service.config.Process.Node), o.service.store.GetHealth()
+func (o *outputSet) checkWriter(current *state.State, self *state.Member) error {
+	fault, health := current.GetEvictionFault(o.service.config.Process.Node), o.service.store.GetHealth()
 	switch {
 	case self == nil || self.IsLeaving:
 		return errShutdown
-	case self.IsDown && health.WriteLatency > metadata.SlowDiskLatency,
-		fault == metadata.FaultSlowDisk && health.GetMaxLatency() > metadata.SuspectDiskLatency:
+	case self.IsDown && health.WriteLatency > state.SlowDiskLatency,
+		fault == state.FaultSlowDisk && health.GetMaxLatency() > state.SuspectDiskLatency:
 		// Every assembler would wait for this node's indexes.
 		return errDiskFailed
-	case fault != "" && fault != metadata.FaultSlowDisk:
+	case fault != "" && fault != state.FaultSlowDisk:
 		return errEvicted
 	}
 	return nil
 }
 
-func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State) {
+func (o *outputSet) reconcileStreams(ctx context.Context, state *state.State) {
 	o.stopUnusedStreams(state)
 	self := state.Members[o.service.config.Process.Node]
 	if streams, cause := o.updateStreams(state), o.checkWriter(state, self); cause != nil {
@@ -150,7 +150,7 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *metadata.State)
 
 // stopUnusedStreams stops the streams that were opened by calls whose responses were lost. Every assembler would wait
 // for their epochs until maxPublicationLag.
-func (o *outputSet) stopUnusedStreams(state *metadata.State) {
+func (o *outputSet) stopUnusedStreams(state *state.State) {
 	for id, stream := range state.Streams {
 		if stream.IsSealed || stream.Writer != o.service.config.Process {
 			continue
@@ -163,19 +163,19 @@ func (o *outputSet) stopUnusedStreams(state *metadata.State) {
 
 // rankFollowers returns the placement's candidates, with the ones that failed recently last, unless the first
 // would then be colocated.
-func (o *outputSet) rankFollowers(state *metadata.State) []*metadata.Member {
-	candidates := o.candidates.listFollowers(state, o.service.config.Process.Node)
-	ranked := moveToEnd(candidates, func(member *metadata.Member) bool {
+func (o *outputSet) rankFollowers(current *state.State) []*state.Member {
+	candidates := o.candidates.listFollowers(current, o.service.config.Process.Node)
+	ranked := moveToEnd(candidates, func(member *state.Member) bool {
 		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
 	})
-	if len(ranked) > 0 && o.isColocated(state, ranked[0]) {
-		return o.preferSeparatedFollowers(state, ranked, func(*metadata.Member) bool { return true })
+	if len(ranked) > 0 && o.isColocated(current, ranked[0]) {
+		return o.preferSeparatedFollowers(current, ranked, func(*state.Member) bool { return true })
 	}
 	return ranked
 }
 
 // updateStreams removes the stopped streams, adds added, and sorts by the followers' rank.
-func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream) []*outputStream {
+func (o *outputSet) updateStreams(current *state.State, added ...*outputStream) []*outputStream {
 	streams := slices.DeleteFunc(slices.Concat(o.listStreams(), added), func(stream *outputStream) bool {
 		err := stream.checkRunning()
 		if err == nil {
@@ -186,18 +186,18 @@ func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream)
 		}
 		return true
 	})
-	followers := o.rankFollowers(state)
+	followers := o.rankFollowers(current)
 	getRank := func(stream *outputStream) int {
-		rank := slices.IndexFunc(followers, func(member *metadata.Member) bool {
+		rank := slices.IndexFunc(followers, func(member *state.Member) bool {
 			return member.Process == stream.follower.Process
 		})
 		if rank >= 0 {
 			return rank
 		}
-		if member := state.Members[stream.follower.Process.Node]; member == nil || member.IsDown || member.IsDraining {
+		if member := current.Members[stream.follower.Process.Node]; member == nil || member.IsDown || member.IsDraining {
 			return len(followers) + 2 // A fallback follower replaces it too.
 		}
-		if o.isColocated(state, stream.follower) {
+		if o.isColocated(current, stream.follower) {
 			return len(followers) + 1
 		}
 		return len(followers)
@@ -208,7 +208,7 @@ func (o *outputSet) updateStreams(state *metadata.State, added ...*outputStream)
 }
 
 // openStream reports whether it has added a stream with follower.
-func (o *outputSet) openStream(ctx context.Context, follower *metadata.Member) bool {
+func (o *outputSet) openStream(ctx context.Context, follower *state.Member) bool {
 	s, node := o.service, follower.Process.Node
 	if o.hasUsableStream() && o.failedFollowers.hasFailedWithin(node, followerRetryDelay) {
 		return false

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -112,16 +112,16 @@ func (s *Service) publishStream(stream *outputStream, next publication) {
 // buildIndex writes the index of log to the local disk and returns it. It has no runs: the
 // assemblers read them from this node's memory, and a later reader makes a holder derive them from the log.
 func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
-	state := s.config.Catalog.GetState()
+	current := s.config.Catalog.GetState()
 	derivation := epochlog.Derivation{
 		Key:            epochlog.Key{Stream: id, Epoch: log.epoch},
 		LogSize:        log.size,
 		RulesVersion:   log.rules.GetVersion(),
-		PartitionCount: state.Settings.PartitionCount,
+		PartitionCount: current.Settings.PartitionCount,
 	}
 	// This node's own partitions are taken over when it fails, and then its memory is of no use.
-	for _, assignment := range state.Partitions {
-		log.builder.IsKept = append(log.builder.IsKept, assignment != metadata.Assignment{Owner: s.config.Process.Node})
+	for _, assignment := range current.Partitions {
+		log.builder.IsKept = append(log.builder.IsKept, assignment != state.Assignment{Owner: s.config.Process.Node})
 	}
 	index := s.store.BuildIndex(&log.builder, derivation, summary.GetLayout(log.rules), s.config.Gate.YieldToCommits)
 	stored, err := s.store.CacheIndex(index)
@@ -129,7 +129,7 @@ func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
 		// Readers use the follower's copy, or one that is derived from the log.
 		s.config.Logger.Warn("cannot write an epoch index", "stream", id, "epoch", log.epoch, "error", err)
 	} else {
-		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(state)), int64(index.GetMemorySize()), false}
+		cached := cachedIndex{derivation.Key, time.Now().Add(getIndexCacheTime(current)), int64(index.GetMemorySize()), false}
 		s.cachedIndexes, s.cachedSize = append(s.cachedIndexes, cached), s.cachedSize+cached.size
 	}
 	return stored
@@ -145,14 +145,14 @@ type cachedIndex struct {
 // evictIndexes keeps the runs after the checkpoint while memory allows. A takeover reads them from every stream, and
 // deriving them costs several times the rest of it.
 func (s *Service) evictIndexes() {
-	state := s.config.Catalog.GetState()
-	neededFrom := state.Settings.GetEpoch(state.CheckpointTime)
-	if slices.ContainsFunc(state.Partitions, func(p metadata.Assignment) bool { return state.IsLive(p.Successor) }) {
-		neededFrom = state.Settings.GetEpoch(state.CheckpointTime.Add(-metadata.MaxSuccessorLag))
+	current := s.config.Catalog.GetState()
+	neededFrom := current.Settings.GetEpoch(current.CheckpointTime)
+	if slices.ContainsFunc(current.Partitions, func(p state.Assignment) bool { return current.IsLive(p.Successor) }) {
+		neededFrom = current.Settings.GetEpoch(current.CheckpointTime.Add(-state.MaxSuccessorLag))
 	}
 	for len(s.cachedIndexes) > 0 && time.Now().After(s.cachedIndexes[0].expiresAt) {
 		isWithinBudget := s.cachedSize+s.partialSize.Load() <= s.cacheBudget.Load()
-		if state.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && isWithinBudget {
+		if current.CheckpointTime != 0 && s.cachedIndexes[0].Epoch >= neededFrom && isWithinBudget {
 			break
 		}
 		// After an error the runs are derived when they are read.
@@ -172,7 +172,7 @@ func (s *Service) evictIndexes() {
 // SetCacheBudget sets the memory, in bytes, for the runs that only a takeover would read. It starts at zero.
 func (s *Service) SetCacheBudget(size int64) { s.cacheBudget.Store(size) }
 
-func getIndexCacheTime(state *metadata.State) time.Duration {
+func getIndexCacheTime(state *state.State) time.Duration {
 	return time.Duration(state.GetFrontierStep())*state.Settings.EpochLength + indexReadDelay
 }
 

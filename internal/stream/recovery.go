@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -22,7 +22,7 @@ var (
 
 // inspection is what a restarted holder finds of an open stream on its disk.
 type inspection struct {
-	Extents []metadata.Extent
+	Extents []state.Extent
 	// LastIndexedEpoch is the last epoch with an index, or zero. Two nodes have synced the epochs through it.
 	LastIndexedEpoch model.Epoch
 	// HasOriginalStore is false if the data directory was recreated after the stream was opened.
@@ -31,7 +31,7 @@ type inspection struct {
 
 // runRecovery seals the open streams whose holders have both restarted or been declared lost.
 func (s *Service) runRecovery(ctx context.Context) {
-	s.repeatOnChange(ctx, time.Second, func(state *metadata.State) (hasOpenStreams bool) {
+	s.repeatOnChange(ctx, time.Second, func(state *state.State) (hasOpenStreams bool) {
 		for _, stream := range state.Streams {
 			if _, isPrevious := s.getPreviousProcess(stream); !isPrevious || stream.IsSealed {
 				continue
@@ -46,7 +46,7 @@ func (s *Service) runRecovery(ctx context.Context) {
 }
 
 // getPreviousProcess returns the earlier process of this node that the stream is bound to, if any.
-func (s *Service) getPreviousProcess(stream *metadata.Stream) (model.Process, bool) {
+func (s *Service) getPreviousProcess(stream *state.Stream) (model.Process, bool) {
 	self := s.config.Process
 	for _, holder := range []model.Process{stream.Writer, stream.Follower} {
 		if holder.Node == self.Node && holder != self {
@@ -56,19 +56,19 @@ func (s *Service) getPreviousProcess(stream *metadata.Stream) (model.Process, bo
 	return model.Process{}, false
 }
 
-func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stream *metadata.Stream) error {
+func (s *Service) recoverStream(ctx context.Context, current *state.State, stream *state.Stream) error {
 	other := s.getOtherHolder(stream)
 	isOtherLost := !stream.HasCopy(other.Node)
 	remote := &inspection{}
 	if !isOtherLost {
-		if state.IsRegistered(other) {
+		if current.IsRegistered(other) {
 			return nil // That process seals the stream, or its successor helps to.
 		}
 		call := func(ctx context.Context, peer transport.Peer) (err error) {
 			remote, err = inspectMethod.Call(ctx, s.config.Transport, peer, &stream.ID)
 			return err
 		}
-		if err := s.callHolder(ctx, state, other.Node, maxReadTimeout, call); err != nil {
+		if err := s.callHolder(ctx, current, other.Node, maxReadTimeout, call); err != nil {
 			return err
 		}
 	}
@@ -76,7 +76,7 @@ func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stre
 	if err != nil {
 		return err
 	}
-	seal := metadata.Seal{
+	seal := state.Seal{
 		Stream: stream.ID, Extents: mergeExtents(slices.Concat(local.Extents, remote.Extents)),
 		MayHaveLostData: isOtherLost || !local.HasOriginalStore && !remote.HasOriginalStore,
 	}
@@ -88,16 +88,16 @@ func (s *Service) recoverStream(ctx context.Context, state *metadata.State, stre
 }
 
 // mergeExtents sorts extents and keeps the largest of each epoch.
-func mergeExtents(extents []metadata.Extent) []metadata.Extent {
-	slices.SortFunc(extents, func(a, b metadata.Extent) int {
+func mergeExtents(extents []state.Extent) []state.Extent {
+	slices.SortFunc(extents, func(a, b state.Extent) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(b.Size, a.Size))
 	})
-	return slices.CompactFunc(extents, func(a, b metadata.Extent) bool { return a.Epoch == b.Epoch })
+	return slices.CompactFunc(extents, func(a, b state.Extent) bool { return a.Epoch == b.Epoch })
 }
 
 func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspection, error) {
-	state := s.config.Catalog.GetState()
-	stream := state.Streams[*id]
+	current := s.config.Catalog.GetState()
+	stream := current.Streams[*id]
 	if stream == nil {
 		return nil, fmt.Errorf("stream %d is unknown", *id)
 	}
@@ -119,7 +119,7 @@ func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspect
 	epochs = slices.Compact(epochs)
 	result := &inspection{HasOriginalStore: previous.StoreID == s.config.Process.StoreID}
 	for _, epoch := range epochs {
-		size, isIndexed, err := s.measureEpoch(state, epochlog.Key{Stream: *id, Epoch: epoch})
+		size, isIndexed, err := s.measureEpoch(current, epochlog.Key{Stream: *id, Epoch: epoch})
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +127,7 @@ func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspect
 			result.LastIndexedEpoch = epoch
 		}
 		if size > 0 {
-			result.Extents = append(result.Extents, metadata.Extent{Epoch: epoch, Size: size})
+			result.Extents = append(result.Extents, state.Extent{Epoch: epoch, Size: size})
 		}
 	}
 	return result, nil
@@ -135,7 +135,7 @@ func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspect
 
 // measureEpoch returns the size of an epoch's log. An index records the committed size, which spares
 // reading the log.
-func (s *Service) measureEpoch(state *metadata.State, key epochlog.Key) (size int64, isIndexed bool, err error) {
+func (s *Service) measureEpoch(state *state.State, key epochlog.Key) (size int64, isIndexed bool, err error) {
 	size, err = s.store.GetIndexedLogSize(key, state.Settings.PartitionCount)
 	if !errors.Is(err, epochlog.ErrMissing) {
 		return size, true, err

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {
-	relayed := &indexRead{cell: &metadata.RelayCell{}}
+	relayed := &indexRead{cell: &state.RelayCell{}}
 	var longest time.Duration
 	for range 100 {
 		require.Zero(t, drawRetryBackoff(relayed, maxPromptRetryCalls))
@@ -26,18 +26,18 @@ func TestOnlyWideRetriesOfALargeClusterBackOff(t *testing.T) {
 
 func TestReplayInALargeClusterUsesRelays(t *testing.T) {
 	const nodeCount, epoch = 1000, 100
-	state := &metadata.State{
+	current := &state.State{
 		Settings: model.Settings{Window: time.Minute, EpochLength: time.Second, PartitionCount: 2048},
-		Members:  map[model.NodeID]*metadata.Member{}, Identity: model.IdentityHistory{{}},
+		Members:  map[model.NodeID]*state.Member{}, Identity: model.IdentityHistory{{}},
 	}
 	for index := range nodeCount {
 		node := model.NodeID(fmt.Sprint("node", index))
-		state.Members[node] = &metadata.Member{Process: model.Process{Node: node}}
+		current.Members[node] = &state.Member{Process: model.Process{Node: node}}
 	}
 	countRelayCells := func() int {
-		return len(new(Service).planIndexReads(state, epoch, epoch, []model.Partition{0}, new(Indexes))[0][0].relays)
+		return len(new(Service).planIndexReads(current, epoch, epoch, []model.Partition{0}, new(Indexes))[0][0].relays)
 	}
 	require.Positive(t, countRelayCells())
-	state.Reported = state.Settings.GetEpochStart(epoch)
+	current.Reported = current.Settings.GetEpochStart(epoch)
 	require.Positive(t, countRelayCells(), "each node that takes over a partition calls the holders of all streams")
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -29,11 +29,11 @@ const (
 // Other nodes ask for the same cells, so a relay reads each once for all of them. Replays use them too,
 // because after the loss of a zone most nodes would otherwise connect to all others.
 func (s *Service) planIndexReads(
-	state *metadata.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
+	current *state.State, first, last model.Epoch, partitions []model.Partition, result *Indexes,
 ) [][]*indexRead {
-	grid := metadata.NewRelayGrid(state)
+	grid := state.NewRelayGrid(current)
 	if grid == nil {
-		return [][]*indexRead{{s.newIndexRead(state, first, last, partitions, result)}}
+		return [][]*indexRead{{s.newIndexRead(current, first, last, partitions, result)}}
 	}
 	var bands [][]*indexRead
 	for start, end := 0, 0; start < len(partitions); start = end {
@@ -41,13 +41,13 @@ func (s *Service) planIndexReads(
 		for end < len(partitions) && cells[0].HasPartition(partitions[end]) {
 			end++
 		}
-		relays := map[metadata.RelayCell][]model.NodeID{}
+		relays := map[state.RelayCell][]model.NodeID{}
 		for _, cell := range cells {
 			relays[cell] = grid.ListRelays(cell)
 		}
 		var reads []*indexRead
-		for from := first; from <= last; from = state.GetStepEnd(from) + 1 {
-			read := s.newIndexRead(state, from, min(state.GetStepEnd(from), last), partitions[start:end], result)
+		for from := first; from <= last; from = current.GetStepEnd(from) + 1 {
+			read := s.newIndexRead(current, from, min(current.GetStepEnd(from), last), partitions[start:end], result)
 			read.partitionOffset, read.relays = start, relays
 			reads = append(reads, read)
 		}
@@ -57,7 +57,7 @@ func (s *Service) planIndexReads(
 }
 
 // readFromRelays asks each cell's relays until one answers. The streams that no relay provides stay pending.
-func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, read *indexRead) {
+func (s *Service) readFromRelays(ctx context.Context, state *state.State, read *indexRead) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for cell, relays := range read.relays {
@@ -78,7 +78,7 @@ func (s *Service) readFromRelays(ctx context.Context, state *metadata.State, rea
 
 // callRelays runs call for each of relays that has not failed recently, until it succeeds.
 func (s *Service) callRelays(
-	ctx context.Context, state *metadata.State, relays []model.NodeID, call func(context.Context, transport.Peer) error,
+	ctx context.Context, state *state.State, relays []model.NodeID, call func(context.Context, transport.Peer) error,
 ) {
 	startTime := time.Now()
 	for _, relay := range relays {

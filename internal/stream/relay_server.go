@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
@@ -29,7 +29,7 @@ var relayRunsMethod = transport.Method[relayRequest, readRunsResponse]{
 
 // relayKey identifies the content of a cell in the epochs [First, Last].
 type relayKey struct {
-	Cell         metadata.RelayCell
+	Cell         state.RelayCell
 	First, Last  model.Epoch
 	RulesVersion uint64
 }
@@ -66,7 +66,7 @@ func (s *Service) handleRelayRuns(ctx context.Context, request *relayRequest) (*
 }
 
 // getCellRead returns the cached read of key. If it must add one to a full cache, the oldest epochs are evicted.
-func (s *Service) getCellRead(ctx context.Context, state *metadata.State, key relayKey) cellRead {
+func (s *Service) getCellRead(ctx context.Context, state *state.State, key relayKey) cellRead {
 	s.cells.mutex.Lock()
 	defer s.cells.mutex.Unlock()
 	if read := s.cells.reads[key]; read != nil {
@@ -88,7 +88,7 @@ func (s *Service) getCellRead(ctx context.Context, state *metadata.State, key re
 }
 
 // readCell reads a cell from the holders. Its buffers are never recycled, because handlers share them.
-func (s *Service) readCell(ctx context.Context, state *metadata.State, key relayKey) (*indexRead, error) {
+func (s *Service) readCell(ctx context.Context, state *state.State, key relayKey) (*indexRead, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	var band []model.Partition

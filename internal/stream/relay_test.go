@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -38,7 +38,7 @@ func TestRelaysProvideIndexesToAReaderWithoutARouteToTheHolders(t *testing.T) {
 func TestNewClusterReadsItsFirstWindowThroughRelays(t *testing.T) {
 	runWithRelays(t, func(c *testCluster, reader *testNode, _ []*testNode) {
 		origin := model.Time(time.Now().Add(-time.Minute).UnixMilli())
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			state.Settings.Origin, state.Reported, state.Settings.Window = origin, origin, time.Hour
 		})
 		c.world.PartitionOneWay(reader.Machine, c.writer.Machine)
@@ -70,7 +70,7 @@ func TestHoldersProvideTheIndexesThatRelaysCannotRead(t *testing.T) {
 
 func TestReplayReadsThroughRelays(t *testing.T) {
 	runWithRelays(t, func(c *testCluster, reader *testNode, _ []*testNode) {
-		c.metadata.updateState(func(state *metadata.State) { state.Reported = c.metadata.GetTime() })
+		c.metadata.updateState(func(state *state.State) { state.Reported = c.metadata.GetTime() })
 		c.world.PartitionOneWay(reader.Machine, c.writer.Machine)
 		c.world.PartitionOneWay(reader.Machine, c.follower.Machine)
 		c.requireAcknowledgedSummaries(reader)

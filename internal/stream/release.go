@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -42,7 +42,7 @@ func (s *Service) releaseUnlessRetained(file epochlog.File) error {
 }
 
 // isFileRetained reports whether this node must keep file.
-func (s *Service) isFileRetained(state *metadata.State, file epochlog.File) bool {
+func (s *Service) isFileRetained(state *state.State, file epochlog.File) bool {
 	watermark := state.GetIndexWatermark()
 	if file.Kind == epochlog.LogFile {
 		watermark = state.GetBodyWatermark()
@@ -56,12 +56,12 @@ func (s *Service) isFileRetained(state *metadata.State, file epochlog.File) bool
 	return s.isHolder(state, file.Stream) && file.Epoch >= watermark
 }
 
-func (s *Service) isHolder(state *metadata.State, id model.StreamID) bool {
+func (s *Service) isHolder(state *state.State, id model.StreamID) bool {
 	stream := state.Streams[id]
 	return stream != nil && stream.HasCopy(s.config.Process.Node)
 }
 
-func (s *Service) releaseFile(state *metadata.State, file epochlog.File) error {
+func (s *Service) releaseFile(state *state.State, file epochlog.File) error {
 	// An index can outlive its log, after which its runs cannot be derived.
 	if file.Kind == epochlog.LogFile && s.isFileRetained(state, epochlog.File{Key: file.Key, Kind: epochlog.IndexFile}) {
 		extents, isFinal := s.replicas.getFinalExtents(file.Stream, file.Epoch, file.Epoch)

@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 )
 
 // setCopies replaces the copies of every stream that has sealed records.
-func (c *testCluster) setCopies(copies ...metadata.Copy) {
+func (c *testCluster) setCopies(copies ...state.Copy) {
 	for id := range c.metadata.GetState().Streams {
-		c.metadata.updateStream(id, func(_ *metadata.State, held *metadata.Stream) {
+		c.metadata.updateStream(id, func(_ *state.State, held *state.Stream) {
 			if len(held.Extents) > 0 {
 				held.Copies = copies
 			}
@@ -40,7 +40,7 @@ func TestReleaseStopsWhenADroppedCopyIsListedAgain(t *testing.T) {
 		c.follower.diskHook = func(operation errorfs.Op) error {
 			if isStreamFileRemoval(operation) {
 				removalCount.Add(1)
-				c.setCopies(metadata.Copy{Node: c.follower.process.Node, IsConfirmed: true})
+				c.setCopies(state.Copy{Node: c.follower.process.Node, IsConfirmed: true})
 			}
 			return nil
 		}
@@ -64,10 +64,10 @@ func TestCopyThatIsListedAgainDuringASlowRemovalIsRestored(t *testing.T) {
 		}
 		c.startNode(c.follower)
 		time.Sleep(settleTime)
-		writerCopy := metadata.Copy{Node: c.writer.process.Node}
+		writerCopy := state.Copy{Node: c.writer.process.Node}
 		c.setCopies(writerCopy)
 		time.Sleep(settleTime)
-		c.setCopies(writerCopy, metadata.Copy{Node: c.follower.process.Node})
+		c.setCopies(writerCopy, state.Copy{Node: c.follower.process.Node})
 		time.Sleep(settleTime)
 		close(removalResumed)
 		time.Sleep(settleTime)

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -113,7 +113,7 @@ func (s *Service) runRepair(ctx context.Context) {
 			s.store.ProbeDisk()
 			continue
 		}
-		if s.store.GetHealth().GetMaxLatency() > metadata.SuspectDiskLatency {
+		if s.store.GetHealth().GetMaxLatency() > state.SuspectDiskLatency {
 			s.store.ProbeDisk() // A node that is marked down has no other writes that could show its recovery.
 		}
 		state := s.config.Catalog.GetState()
@@ -129,9 +129,9 @@ func (s *Service) runRepair(ctx context.Context) {
 	}
 }
 
-func (s *Service) listUnconfirmedStreams(state *metadata.State) map[model.StreamID]*metadata.Stream {
-	unconfirmed := map[model.StreamID]*metadata.Stream{}
-	for id, stream := range state.Streams {
+func (s *Service) listUnconfirmedStreams(current *state.State) map[model.StreamID]*state.Stream {
+	unconfirmed := map[model.StreamID]*state.Stream{}
+	for id, stream := range current.Streams {
 		if !stream.IsSealed {
 			continue
 		}
@@ -146,7 +146,7 @@ func (s *Service) listUnconfirmedStreams(state *metadata.State) map[model.Stream
 // completeCopies repairs extents for one repairInterval, which leaves half of the time to live
 // traffic. It starts with the newest, which are undecided, and confirms the complete copies.
 func (s *Service) completeCopies(
-	ctx context.Context, unconfirmed map[model.StreamID]*metadata.Stream, isComplete map[epochlog.Key]bool,
+	ctx context.Context, unconfirmed map[model.StreamID]*state.Stream, isComplete map[epochlog.Key]bool,
 ) {
 	var pending []epochlog.Key
 	watermark := s.config.Catalog.GetState().GetIndexWatermark()
@@ -196,7 +196,7 @@ func (s *Service) repairExtent(ctx context.Context, key epochlog.Key, isSuspect 
 }
 
 // truncateIfLost shrinks the extent of epoch if err is a lostDataError and stream is still current.
-func (s *Service) truncateIfLost(ctx context.Context, stream *metadata.Stream, epoch model.Epoch, err error) {
+func (s *Service) truncateIfLost(ctx context.Context, stream *state.Stream, epoch model.Epoch, err error) {
 	lost, isLost := errors.AsType[lostDataError](err)
 	if !isLost || s.config.Catalog.GetState().Streams[stream.ID] != stream {
 		return
@@ -205,11 +205,11 @@ func (s *Service) truncateIfLost(ctx context.Context, stream *metadata.Stream, e
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	// The next pass restores the remaining part, or retries this.
-	_ = s.config.Catalog.TruncateExtent(ctx, stream.ID, metadata.Extent{Epoch: epoch, Size: lost.offset})
+	_ = s.config.Catalog.TruncateExtent(ctx, stream.ID, state.Extent{Epoch: epoch, Size: lost.offset})
 }
 
 func (s *Service) restoreFiles(
-	ctx context.Context, state *metadata.State, stream *metadata.Stream, extent metadata.Extent, isSuspect bool,
+	ctx context.Context, state *state.State, stream *state.Stream, extent state.Extent, isSuspect bool,
 ) error {
 	derivation := getDerivation(state, stream.ID, extent)
 	needsLog := extent.Epoch >= state.GetBodyWatermark()
@@ -262,7 +262,7 @@ func (s *Service) checkCopySpace(size int64, isUrgent bool) error {
 
 // replaceLog copies a log. If isSuspect, the copy counts only if the disk returns it.
 func (s *Service) replaceLog(
-	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, isSuspect bool,
+	ctx context.Context, stream *state.Stream, derivation epochlog.Derivation, isSuspect bool,
 ) error {
 	oldSize := s.store.GetFileSize(epochlog.File{Key: derivation.Key, Kind: epochlog.LogFile})
 	err := s.checkCopySpace(derivation.LogSize-oldSize, isSuspect)
@@ -278,7 +278,7 @@ func (s *Service) replaceLog(
 // confirmLoss asks for the runs again after the copy of a released log has failed with logError, because another holder
 // may have replaced its log with them meanwhile.
 func (s *Service) confirmLoss(
-	ctx context.Context, stream *metadata.Stream, derivation epochlog.Derivation, logError error,
+	ctx context.Context, stream *state.Stream, derivation epochlog.Derivation, logError error,
 ) error {
 	err := s.copyIndex(ctx, stream, derivation, false)
 	_, isLost := errors.AsType[lostDataError](err)

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/stream/epochlog"
@@ -34,7 +34,7 @@ type replica struct {
 	// The fields below are guarded by table.mutex.
 
 	// extents is the committed content at the writer and the durable content at the follower.
-	extents []metadata.Extent
+	extents []state.Extent
 	// published is the epoch through which extents is final.
 	published    model.Epoch
 	lastProgress time.Time
@@ -42,7 +42,7 @@ type replica struct {
 
 // replicaTable holds each replica from its first use until its stream is sealed.
 type replicaTable struct {
-	view  metadata.View
+	view  state.View
 	store *epochlog.Store
 
 	mutex    sync.Mutex
@@ -52,11 +52,11 @@ type replicaTable struct {
 	changed notify.Broadcast
 }
 
-func newReplicaTable(view metadata.View, store *epochlog.Store) *replicaTable {
+func newReplicaTable(view state.View, store *epochlog.Store) *replicaTable {
 	return &replicaTable{view: view, store: store, replicas: map[model.StreamID]*replica{}}
 }
 
-func isSealed(state *metadata.State, id model.StreamID) bool {
+func isSealed(state *state.State, id model.StreamID) bool {
 	if stream := state.Streams[id]; stream != nil {
 		return stream.IsSealed
 	}
@@ -92,7 +92,7 @@ func (t *replicaTable) stopReplica(id model.StreamID, cause error) {
 }
 
 // removeSealed stops, removes and returns the replicas of the streams that are sealed in state.
-func (t *replicaTable) removeSealed(state *metadata.State) []*replica {
+func (t *replicaTable) removeSealed(state *state.State) []*replica {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var removed []*replica
@@ -125,7 +125,7 @@ func (t *replicaTable) watchChanges() <-chan struct{} {
 
 // getFinalExtents returns the stream's extents in [first, last], if this node knows that they
 // cannot change.
-func (t *replicaTable) getFinalExtents(id model.StreamID, first, last model.Epoch) ([]metadata.Extent, bool) {
+func (t *replicaTable) getFinalExtents(id model.StreamID, first, last model.Epoch) ([]state.Extent, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if stream := t.view.GetState().Streams[id]; stream != nil && stream.IsSealed {
@@ -140,8 +140,8 @@ func (t *replicaTable) getFinalExtents(id model.StreamID, first, last model.Epoc
 	return nil, false
 }
 
-func selectExtents(extents []metadata.Extent, first, last model.Epoch) []metadata.Extent {
-	compare := func(extent metadata.Extent, epoch model.Epoch) int { return cmp.Compare(extent.Epoch, epoch) }
+func selectExtents(extents []state.Extent, first, last model.Epoch) []state.Extent {
+	compare := func(extent state.Extent, epoch model.Epoch) int { return cmp.Compare(extent.Epoch, epoch) }
 	start, _ := slices.BinarySearchFunc(extents, first, compare)
 	end, isFound := slices.BinarySearchFunc(extents, last, compare)
 	if isFound {
@@ -171,7 +171,7 @@ func (r *replica) extendLog(epoch model.Epoch, size int64) error {
 	if last := len(r.extents) - 1; last >= 0 && r.extents[last].Epoch == epoch {
 		r.extents[last].Size = size
 	} else {
-		r.extents = append(r.extents, metadata.Extent{Epoch: epoch, Size: size})
+		r.extents = append(r.extents, state.Extent{Epoch: epoch, Size: size})
 	}
 	r.lastProgress = time.Now()
 	return nil
@@ -197,7 +197,7 @@ func (r *replica) getProgress() (published model.Epoch, lastProgress time.Time) 
 }
 
 // getLastExtent returns the zero extent if the replica has none.
-func (r *replica) getLastExtent() (last metadata.Extent) {
+func (r *replica) getLastExtent() (last state.Extent) {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
 	if len(r.extents) > 0 {
@@ -207,7 +207,7 @@ func (r *replica) getLastExtent() (last metadata.Extent) {
 }
 
 // stop freezes the replica and returns its extents. The sealer then seals the stream.
-func (r *replica) stop(cause error) []metadata.Extent {
+func (r *replica) stop(cause error) []state.Extent {
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
 	r.stopLocked(cause)

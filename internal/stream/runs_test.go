@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -50,9 +50,9 @@ func TestRunsOutliveTheirLogOnEveryCopy(t *testing.T) {
 		settings, end := c.metadata.GetState().Settings, c.metadata.GetTime()
 		time.Sleep(settleTime)
 		// The writer's copy is restored when the follower has not released its logs yet.
-		c.metadata.updateState(func(state *metadata.State) { state.Settings.ReportInterval = time.Hour })
+		c.metadata.updateState(func(state *state.State) { state.Settings.ReportInterval = time.Hour })
 		time.Sleep(settleTime)
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			state.Cursor = end.Add(settings.Window + settings.Lookback + settings.EpochLength)
 			state.IndexWatermark = settings.GetEpoch(first)
 		})
@@ -100,14 +100,14 @@ func TestRunsAfterTheCheckpointStayInMemoryWithinTheBudget(t *testing.T) {
 			expectedWrittenCount int
 		}{{1 << 20, false, 0}, {1, false, 1}, {1 << 20, true, 2}} {
 			c.writer.service.SetCacheBudget(testCase.budget)
-			c.metadata.updateState(func(state *metadata.State) { state.CheckpointTime = checkpointTime })
+			c.metadata.updateState(func(state *state.State) { state.CheckpointTime = checkpointTime })
 			if testCase.budget > 1 {
 				require.NoError(t, c.appendRequest())
 			}
 			time.Sleep(settleTime)
 			if testCase.advancesCheckpoint {
 				now := c.metadata.GetTime()
-				c.metadata.updateState(func(state *metadata.State) { state.CheckpointTime = now })
+				c.metadata.updateState(func(state *state.State) { state.CheckpointTime = now })
 				time.Sleep(settleTime)
 			}
 			// No assembler reads the runs, so each eviction writes them.
@@ -120,11 +120,11 @@ func TestTakeoverDerivesOnlyTheRunsOfMovingPartitions(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		settings, first := c.metadata.GetState().Settings, c.metadata.GetTime()
 		movePartitions := func(count int) {
-			c.metadata.updateState(func(state *metadata.State) {
-				state.Partitions = slices.Repeat([]metadata.Assignment{{Owner: c.writer.process.Node}}, settings.PartitionCount)
-				state.Partitions[0].Owner, state.CheckpointTime = "other", first
+			c.metadata.updateState(func(current *state.State) {
+				current.Partitions = slices.Repeat([]state.Assignment{{Owner: c.writer.process.Node}}, settings.PartitionCount)
+				current.Partitions[0].Owner, current.CheckpointTime = "other", first
 				for index := range count {
-					state.Partitions[index].Successor = "successor"
+					current.Partitions[index].Successor = "successor"
 				}
 			})
 		}
@@ -184,7 +184,7 @@ func TestRunsAreDerivedOnAFullDiskWhichKeepsTheirLog(t *testing.T) {
 		}
 		c.requireAcknowledgedRequests(c.standby)
 
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			state.Cursor = end.Add(settings.Window + settings.Lookback + settings.EpochLength)
 			state.IndexWatermark = settings.GetEpoch(first)
 		})

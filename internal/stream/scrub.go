@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -35,7 +35,7 @@ func (s *Service) runScrub(ctx context.Context) {
 }
 
 // listScrubbedExtents returns the final extents of the stream that this node is expected to have.
-func (s *Service) listScrubbedExtents(id model.StreamID) []metadata.Extent {
+func (s *Service) listScrubbedExtents(id model.StreamID) []state.Extent {
 	stream := s.config.Catalog.GetState().Streams[id]
 	if stream == nil || !stream.HasCopy(s.config.Process.Node) {
 		return nil
@@ -49,7 +49,7 @@ func (s *Service) listScrubbedExtents(id model.StreamID) []metadata.Extent {
 	return stream.Extents
 }
 
-func (t *replicaTable) listPublishedExtents(id model.StreamID) []metadata.Extent {
+func (t *replicaTable) listPublishedExtents(id model.StreamID) []state.Extent {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if r := t.replicas[id]; r != nil {
@@ -60,7 +60,7 @@ func (t *replicaTable) listPublishedExtents(id model.StreamID) []metadata.Extent
 
 // verifyExtent checks the log, from which the index can be derived, or the index once it has replaced the log. It
 // returns false for a released extent.
-func (s *Service) verifyExtent(id model.StreamID, extent metadata.Extent) bool {
+func (s *Service) verifyExtent(id model.StreamID, extent state.Extent) bool {
 	key := epochlog.Key{Stream: id, Epoch: extent.Epoch}
 	file := epochlog.File{Key: key, Kind: epochlog.LogFile}
 	var err error

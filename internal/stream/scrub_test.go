@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -57,8 +57,8 @@ func TestReadOfAnIncompleteCopyIsNotReportedAsDamage(t *testing.T) {
 		crashNodes(c.writer)
 		time.Sleep(scrubPeriod)
 		crashNodes(c.follower)
-		c.setCopies(metadata.Copy{Node: c.standby.process.Node},
-			metadata.Copy{Node: c.follower.process.Node, IsConfirmed: true})
+		c.setCopies(state.Copy{Node: c.standby.process.Node},
+			state.Copy{Node: c.follower.process.Node, IsConfirmed: true})
 		var reading sync.WaitGroup
 		reading.Go(func() { c.requireAcknowledgedRequests(c.standby) })
 		time.Sleep(2 * time.Second)
@@ -114,7 +114,7 @@ func TestReleasedLogsThatAreDamagedInDifferentBlocksYieldTheirRuns(t *testing.T)
 		time.Sleep(settleTime)
 		c.writer.damageFiles(t, ".log", 30)
 		c.follower.damageFiles(t, ".log", 4096+30)
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			state.Cursor = end.Add(settings.Window + settings.Lookback + settings.EpochLength)
 			state.IndexWatermark = settings.GetEpoch(first)
 		})

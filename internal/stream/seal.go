@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -23,7 +23,7 @@ const (
 )
 
 func (s *Service) runSealer(ctx context.Context) {
-	s.repeatOnChange(ctx, sealCheckInterval, func(state *metadata.State) bool {
+	s.repeatOnChange(ctx, sealCheckInterval, func(state *state.State) bool {
 		for _, sealed := range s.replicas.removeSealed(state) {
 			s.tasks.Go(sealed.appender.Close)
 		}
@@ -42,10 +42,10 @@ func (s *Service) sealAtShutdown(ctx context.Context) {
 }
 
 // sealStoppedStreams seals the open streams of this process that have stopped or make no progress.
-func (s *Service) sealStoppedStreams(ctx context.Context, state *metadata.State) {
+func (s *Service) sealStoppedStreams(ctx context.Context, current *state.State) {
 	var seals sync.WaitGroup
 	defer seals.Wait()
-	for _, stream := range state.Streams {
+	for _, stream := range current.Streams {
 		if stream.IsSealed || stream.Writer != s.config.Process && stream.Follower != s.config.Process {
 			continue
 		}
@@ -53,13 +53,13 @@ func (s *Service) sealStoppedStreams(ctx context.Context, state *metadata.State)
 		if err != nil {
 			continue
 		}
-		cause := s.checkProgress(state, stream, held)
+		cause := s.checkProgress(current, stream, held)
 		if cause == nil {
-			s.probeSilentWriter(state, stream, held)
+			s.probeSilentWriter(current, stream, held)
 			continue
 		}
 		extents := held.stop(cause)
-		seal := metadata.Seal{Stream: stream.ID, Extents: extents}
+		seal := state.Seal{Stream: stream.ID, Extents: extents}
 		if stream.Follower == s.config.Process {
 			published, _ := held.getProgress()
 			seal.Tail = findTail(extents, published, s.config.Process.Node)
@@ -69,7 +69,7 @@ func (s *Service) sealStoppedStreams(ctx context.Context, state *metadata.State)
 }
 
 // checkProgress returns the reason for sealing the stream, or nil.
-func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, held *replica) error {
+func (s *Service) checkProgress(state *state.State, stream *state.Stream, held *replica) error {
 	if err := held.checkRunning(); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *Service) checkProgress(state *metadata.State, stream *metadata.Stream, 
 
 // probeSilentWriter stops a followed stream whose writer has sent nothing for probeInterval and then fails a
 // probe. A writer that is only slow keeps its stream, since a seal makes two more nodes copy and scan its tail.
-func (s *Service) probeSilentWriter(state *metadata.State, stream *metadata.Stream, held *replica) {
+func (s *Service) probeSilentWriter(state *state.State, stream *state.Stream, held *replica) {
 	isSilent := func() bool {
 		_, lastProgress := held.getProgress()
 		return time.Since(lastProgress) > probeInterval
@@ -112,7 +112,7 @@ func (s *Service) probeSilentWriter(state *metadata.State, stream *metadata.Stre
 }
 
 // proposeSeal only logs a failure, since the caller retries while the stream is open.
-func (s *Service) proposeSeal(ctx context.Context, seal metadata.Seal, cause error) {
+func (s *Service) proposeSeal(ctx context.Context, seal state.Seal, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	err := s.config.Catalog.SealStream(ctx, seal)
@@ -124,7 +124,7 @@ func (s *Service) proposeSeal(ctx context.Context, seal metadata.Seal, cause err
 }
 
 // getOtherHolder returns the follower if this node is the stream's writer, otherwise the writer.
-func (s *Service) getOtherHolder(stream *metadata.Stream) model.Process {
+func (s *Service) getOtherHolder(stream *state.Stream) model.Process {
 	if stream.Writer.Node == s.config.Process.Node {
 		return stream.Follower
 	}

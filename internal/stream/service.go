@@ -25,7 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
@@ -41,7 +41,7 @@ type Config struct {
 	Directory string
 	Process   model.Process
 	// Catalog must have a state by the time New is called.
-	Catalog   metadata.StreamCatalog
+	Catalog   state.StreamCatalog
 	Transport *transport.Transport
 	// ReadBatcher reads the clients' connections. The committer sets its interval.
 	ReadBatcher *host.ReadBatcher
@@ -74,8 +74,8 @@ type Status struct {
 	StoredBytes  int64
 	// CopiedFileCount counts the files that this process has fetched from other holders.
 	CopiedFileCount int64
-	// Ends is metadata.NodeStatus.StreamEnds.
-	Ends map[model.StreamID]metadata.Extent
+	// Ends is state.NodeStatus.StreamEnds.
+	Ends map[model.StreamID]state.Extent
 	// DamagedEpochCount counts the epochs whose files have failed a read and are not restored yet.
 	DamagedEpochCount int
 }
@@ -182,7 +182,7 @@ func (s *Service) GetStatus() Status {
 func (s *Service) WaitUntilWritable(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	s.repeatOnChange(ctx, readRetryDelay, func(*metadata.State) bool { return !s.outputs.hasUsableStream() })
+	s.repeatOnChange(ctx, readRetryDelay, func(*state.State) bool { return !s.outputs.hasUsableStream() })
 }
 
 // GetRules returns the identity rules for a scan that starts now.
@@ -203,7 +203,7 @@ func (s *Service) NewDictionary(rules model.EpochRules, maxSize int) *otlp.Dicti
 
 // repeatOnChange calls step now, after each change of the metadata or of a replica, and at least
 // once per interval, until step returns false or ctx ends.
-func (s *Service) repeatOnChange(ctx context.Context, interval time.Duration, step func(*metadata.State) bool) {
+func (s *Service) repeatOnChange(ctx context.Context, interval time.Duration, step func(*state.State) bool) {
 	for ctx.Err() == nil {
 		replicasChanged := s.replicas.watchChanges()
 		state, stateChanged := s.config.Catalog.WatchState()

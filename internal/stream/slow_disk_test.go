@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -15,9 +15,9 @@ func TestWriterThatIsDownForItsSlowDiskRefusesUntilTheDiskRecovers(t *testing.T)
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.writer.SetSyncLatency(simhost.Latency{Min: 700 * time.Millisecond, Max: 700 * time.Millisecond})
 		c.appendRequests()
-		require.Greater(t, c.writer.service.GetStatus().WriteLatency, metadata.SlowDiskLatency)
+		require.Greater(t, c.writer.service.GetStatus().WriteLatency, state.SlowDiskLatency)
 
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			member := *state.Members[c.writer.process.Node]
 			member.IsDown = true
 			state.Members[c.writer.process.Node] = &member
@@ -50,9 +50,9 @@ func TestReadLatencyFallsAfterRecoveryWithoutReaders(t *testing.T) {
 		c.writer.SetReadLatency(400 * time.Millisecond)
 		c.requireAcknowledgedRequests(c.writer)
 		time.Sleep(time.Minute)
-		require.Greater(t, c.writer.service.GetStatus().ReadLatency, metadata.SuspectDiskLatency)
+		require.Greater(t, c.writer.service.GetStatus().ReadLatency, state.SuspectDiskLatency)
 		c.writer.SetReadLatency(0)
 		time.Sleep(30 * time.Second)
-		require.Less(t, c.writer.service.GetStatus().ReadLatency, metadata.SuspectDiskLatency)
+		require.Less(t, c.writer.service.GetStatus().ReadLatency, state.SuspectDiskLatency)
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -171,7 +171,7 @@ func TestLogsAreReleasedBeforeIndexes(t *testing.T) {
 		settings, end := c.metadata.GetState().Settings, c.metadata.GetTime()
 		advanceCursor := func(periodCount int) {
 			time.Sleep(settleTime)
-			c.metadata.updateState(func(state *metadata.State) {
+			c.metadata.updateState(func(state *state.State) {
 				state.Cursor = end.Add(time.Duration(periodCount)*(settings.Window+settings.Lookback) + settings.EpochLength)
 			})
 			time.Sleep(settleTime)

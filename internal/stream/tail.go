@@ -5,28 +5,28 @@ import (
 	"errors"
 	"math"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
 )
 
-// errTailPending means that a read includes a metadata.Tail, and must wait until that is cleared.
+// errTailPending means that a read includes a state.Tail, and must wait until that is cleared.
 var errTailPending = errors.New("the tail of a sealed stream has no second copy yet")
 
 // findTail returns the tail that holds the extents after lastCommitted, or nil if there are none.
-func findTail(extents []metadata.Extent, lastCommitted model.Epoch, holder model.NodeID) *metadata.Tail {
+func findTail(extents []state.Extent, lastCommitted model.Epoch, holder model.NodeID) *state.Tail {
 	if extents = selectExtents(extents, lastCommitted+1, math.MaxInt64); len(extents) == 0 {
 		return nil
 	}
-	return &metadata.Tail{FirstEpoch: extents[0].Epoch, Holder: holder}
+	return &state.Tail{FirstEpoch: extents[0].Epoch, Holder: holder}
 }
 
 // runTailReplication syncs and confirms the tails of this node's sealed streams. Assembly waits for
 // them, so they do not queue behind runRepair or behind each other.
 func (s *Service) runTailReplication(ctx context.Context) {
 	var replications streamTasks
-	s.repeatOnChange(ctx, repairInterval, func(state *metadata.State) bool {
+	s.repeatOnChange(ctx, repairInterval, func(state *state.State) bool {
 		self := s.config.Process.Node
 		for id, stream := range state.Streams {
 			if stream.Tail == nil || stream.Tail.Holder == self || !stream.HasCopy(self) {
@@ -44,7 +44,7 @@ func (s *Service) runTailReplication(ctx context.Context) {
 }
 
 // replicateTail ignores the disk budget, because no space is released until the tail has been read.
-func (s *Service) replicateTail(ctx context.Context, stream *metadata.Stream) error {
+func (s *Service) replicateTail(ctx context.Context, stream *state.Stream) error {
 	if err := s.store.GetHealth().WriteError; err != nil {
 		return err
 	}

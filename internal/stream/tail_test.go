@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -73,13 +73,13 @@ func TestTailIsUnreadableWithoutSecondCopy(t *testing.T) {
 func TestTailIndexIsRestoredFromLogBelowBodyWatermark(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		// The release pass, which would derive the index, does not run again.
-		c.metadata.updateState(func(state *metadata.State) { state.Settings.ReportInterval = time.Hour })
+		c.metadata.updateState(func(state *state.State) { state.Settings.ReportInterval = time.Hour })
 		time.Sleep(2 * time.Second)
 		settings, arrival := c.metadata.GetState().Settings, c.metadata.GetTime()
 		epoch := settings.GetEpoch(arrival)
 		c.appendOnFollowerOnly(c.writer)
 		time.Sleep(settleTime)
-		c.metadata.updateState(func(state *metadata.State) {
+		c.metadata.updateState(func(state *state.State) {
 			state.Cursor = arrival.Add(settings.Window + settings.Lookback + settings.EpochLength)
 		})
 		require.Less(t, epoch, c.metadata.GetState().GetBodyWatermark())

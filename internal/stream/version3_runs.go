@@ -3,13 +3,13 @@ package stream
 import (
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
 )
 
 // convertVersion3Slices converts the runs that have format version 3. Holders and relays pass them on unchanged,
 // because their reader may know no other.
-func (x *Indexes) convertVersion3Slices(state *metadata.State) {
+func (x *Indexes) convertVersion3Slices(state *state.State) {
 	var writer summary.SectionWriter
 	for epoch, partitions := range x.slices {
 		for _, partition := range partitions {

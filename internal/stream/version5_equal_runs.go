@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -17,7 +17,7 @@ import (
 var errHedgeExcluded = errors.New("the follower failed, and its stream has equal spans with the same arrival time")
 
 // newBlock is epochlog.NewBlock in the format that state allows.
-func newBlock(state *metadata.State, buffer []byte, sequenceNumber uint32) epochlog.Block {
+func newBlock(state *state.State, buffer []byte, sequenceNumber uint32) epochlog.Block {
 	if !state.AllowsFormat(model.FormatVersion6) {
 		return epochlog.NewVersion5Block(buffer)
 	}

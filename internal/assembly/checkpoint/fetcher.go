@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -33,7 +33,7 @@ type fetchState struct {
 	attemptCount int
 	// exhausted lists the sources that have nothing further of the checkpoint of version.
 	exhausted []model.NodeID
-	version   metadata.CheckpointVersion
+	version   state.CheckpointVersion
 }
 
 // fetcher copies the segments that the metadata requires of this node and that it has not built itself.
@@ -68,7 +68,7 @@ func (f *fetcher) run(ctx context.Context) {
 	f.tasks.Wait()
 }
 
-func (f *fetcher) reportLoss(ctx context.Context, version metadata.CheckpointVersion, lost []model.Partition) {
+func (f *fetcher) reportLoss(ctx context.Context, version state.CheckpointVersion, lost []model.Partition) {
 	f.config.Logger.Error("no node has a complete checkpoint", "partition", lost[0], "count", len(lost))
 	if err := f.config.Catalog.DiscardCheckpoints(ctx, version); err != nil {
 		f.config.Logger.Warn("cannot discard the checkpoints", "error", err)
@@ -79,7 +79,7 @@ func (f *fetcher) reportLoss(ctx context.Context, version metadata.CheckpointVer
 
 // startCalls starts a call for each callKey that has none and that some partition needs. It returns the partitions that
 // this node owns and cannot assemble, because every source has been asked for their checkpoints in vain.
-func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost []model.Partition) {
+func (f *fetcher) startCalls(ctx context.Context, state *state.State) (lost []model.Partition) {
 	f.fetchMutex.Lock()
 	defer f.fetchMutex.Unlock()
 	for key, cancel := range f.calls {
@@ -127,7 +127,7 @@ func (f *fetcher) startCalls(ctx context.Context, state *metadata.State) (lost [
 
 // listMissing returns the ranges of partition to fetch now, and whether decisions wait for them.
 func (s *Store) listMissing(
-	state *metadata.State, partition model.Partition, hasSpace bool,
+	state *state.State, partition model.Partition, hasSpace bool,
 ) (missing []model.TimeRange, isUrgent bool) {
 	assignment, standby, node := state.Partitions[partition], state.Checkpoints[partition].Standby, s.config.Node
 	isHolder := node == assignment.Owner || node == assignment.Successor || node == standby
@@ -149,7 +149,7 @@ func (s *Store) listMissing(
 	return s.getCopy(partition).covered.listMissing(required), isUrgent
 }
 
-func (f *fetcher) runCall(ctx context.Context, state *metadata.State, key callKey, request *readRequest) {
+func (f *fetcher) runCall(ctx context.Context, state *state.State, key callKey, request *readRequest) {
 	response, err := readMethod.Call(ctx, f.config.Transport, state.GetPeer(key.source), request)
 	if err == nil {
 		err = f.addResponse(response)

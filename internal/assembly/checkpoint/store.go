@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
@@ -37,7 +37,7 @@ type Config struct {
 	Disk      vfs.FS
 	Directory string
 	Node      model.NodeID
-	Catalog   metadata.CheckpointCatalog
+	Catalog   state.CheckpointCatalog
 	Transport *transport.Transport
 	// CheckSpace fails while the node must not take copies for other nodes.
 	CheckSpace func() error
@@ -51,7 +51,7 @@ type Config struct {
 // Status describes the content of a Store.
 type Status struct {
 	// Ranges holds the newest synced range of each partition, in ascending order of partition.
-	Ranges      []metadata.CheckpointRange
+	Ranges      []state.CheckpointRange
 	StoredBytes int64
 	// UnwrittenBytes is the size of the segments that are only in memory.
 	UnwrittenBytes int64
@@ -274,7 +274,7 @@ func (s *Store) GetStatus() Status {
 		if synced := s.copies[partition].synced; len(synced) > 0 {
 			newest := synced[len(synced)-1]
 			status.Ranges = append(status.Ranges,
-				metadata.CheckpointRange{Partition: partition, From: newest.From, To: newest.To})
+				state.CheckpointRange{Partition: partition, From: newest.From, To: newest.To})
 		}
 	}
 	return status

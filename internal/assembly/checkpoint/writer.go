@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -75,8 +75,8 @@ func (s *Store) loadPack(loaded *pack) error {
 // stop the work that releases stream data.
 func (s *Store) runWriter(ctx context.Context) {
 	for hadFailed := false; ctx.Err() == nil; {
-		state, changed := s.config.Catalog.WatchState()
-		s.releaseSegments(state.GetCheckpointWatermark().Add(-metadata.MaxSuccessorLag))
+		current, changed := s.config.Catalog.WatchState()
+		s.releaseSegments(current.GetCheckpointWatermark().Add(-state.MaxSuccessorLag))
 		err := errors.Join(s.deleteReleasedPacks(), s.writePack())
 		if err != nil {
 			s.errorCount.Inc()

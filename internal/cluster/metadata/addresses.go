@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -48,14 +49,14 @@ func (s *Service) recordPeerAddress(node model.NodeID, address string, move move
 }
 
 // addDiscoveredPeers returns a copy of state with a member for this node and each that recordPeerAddress has seen.
-func (s *Service) addDiscoveredPeers(state *State) *State {
-	state = state.clone()
+func (s *Service) addDiscoveredPeers(current *state.State) *state.State {
+	current = current.Clone()
 	for key, address := range s.discoveredAddresses.Range {
 		node := key.(model.NodeID)
-		state.Members[node] = &Member{Process: model.Process{Node: node}, Address: address.(string)}
+		current.Members[node] = &state.Member{Process: model.Process{Node: node}, Address: address.(string)}
 	}
-	state.Members[s.config.Self.Process.Node] = &s.config.Self
-	return state
+	current.Members[s.config.Self.Process.Node] = &s.config.Self
+	return current
 }
 
 // listAnnouncements returns a copy of the announcements since the last response of a leader.
@@ -75,7 +76,7 @@ func (s *Service) listAnnouncements() map[model.NodeID]announcement {
 }
 
 // locateMembers returns state with the announced addresses, and with this process's own.
-func (s *Service) locateMembers(state *State) *State {
+func (s *Service) locateMembers(state *state.State) *state.State {
 	entries := s.listAnnouncements()
 	self := &s.config.Self
 	entries[self.Process.Node] = announcement{Address: self.Address, IsWaiting: s.getMoveStatus().IsWaiting}
@@ -83,9 +84,9 @@ func (s *Service) locateMembers(state *State) *State {
 	for node, entry := range entries {
 		if member := state.Members[node]; member != nil && member.Address != entry.Address {
 			if located == state {
-				located = state.clone()
+				located = state.Clone()
 			}
-			member = located.editMember(node)
+			member = located.EditMember(node)
 			member.Address, member.IsMoveWaiting = entry.Address, entry.IsWaiting
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -29,28 +30,31 @@ type BlockedGroup struct {
 
 // ListBlockedGroups probes the groups in ids, and returns those that are blocked.
 func (s *Service) ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*BlockedGroup {
-	state := s.GetLastKnownState()
-	groups := maps.Collect(state.iterateGroups)
-	return callEach(ctx, ids, peerCallTimeout, func(ctx context.Context, id consensus.GroupID) (*BlockedGroup, error) {
-		if groups[id] == nil || len(groups[id].Voters) == 0 {
-			return nil, nil
-		}
-		return s.probeGroup(ctx, state, id, groups[id]), nil
-	})
+	current := s.GetLastKnownState()
+	groups := maps.Collect(current.IterateGroups)
+	return callEach(ctx, ids, state.PeerCallTimeout,
+		func(ctx context.Context, id consensus.GroupID) (*BlockedGroup, error) {
+			if groups[id] == nil || len(groups[id].Voters) == 0 {
+				return nil, nil
+			}
+			return s.probeGroup(ctx, current, id, groups[id]), nil
+		})
 }
 
 // probeGroup returns nil unless group is blocked.
-func (s *Service) probeGroup(ctx context.Context, state *State, id consensus.GroupID, group *Group) *BlockedGroup {
-	members := state.lookUpMembers(group.listNodes())
+func (s *Service) probeGroup(
+	ctx context.Context, current *state.State, id consensus.GroupID, group *state.Group,
+) *BlockedGroup {
+	members := current.LookUpMembers(group.ListNodes())
 	blockage := s.config.Consensus.FindBlockage(ctx, id, listPeers(members))
 	if blockage == nil {
 		return nil
 	}
 	// A founder that has its directory, and no quarantined store, has yet to create the group.
 	isFounder := func(ping *pingResponse) bool {
-		return slices.Contains(group.Founders, Replica{ping.Process.Node, ping.Process.StoreID})
+		return slices.Contains(group.Founders, state.Replica{Node: ping.Process.Node, StoreID: ping.Process.StoreID})
 	}
-	pings := s.pingMembers(ctx, members, peerCallTimeout)
+	pings := s.pingMembers(ctx, members, state.PeerCallTimeout)
 	if len(pings) < len(members) || !blockage.HasQuarantine && slices.ContainsFunc(pings, isFounder) {
 		return nil
 	}
@@ -60,7 +64,7 @@ func (s *Service) probeGroup(ctx context.Context, state *State, id consensus.Gro
 	return &BlockedGroup{ID: id, Nodes: nodes, HasReplica: blockage.HasReplica}
 }
 
-func listPeers(members []*Member) (peers []consensus.Peer) {
+func listPeers(members []*state.Member) (peers []consensus.Peer) {
 	for _, member := range members {
 		peers = append(peers, consensus.Peer{Node: member.Process.Node, Address: member.Address})
 	}
@@ -71,7 +75,7 @@ func listPeers(members []*Member) (peers []consensus.Peer) {
 // and changes nothing, if one of nodes belongs to no such group.
 func (s *Service) restartBlockedGroups(ctx context.Context, nodes []model.NodeID, rejection error) error {
 	state := s.GetLastKnownState()
-	groups := slices.DeleteFunc(s.ListBlockedGroups(ctx, slices.Sorted(maps.Keys(maps.Collect(state.iterateGroups)))),
+	groups := slices.DeleteFunc(s.ListBlockedGroups(ctx, slices.Sorted(maps.Keys(maps.Collect(state.IterateGroups)))),
 		func(group *BlockedGroup) bool {
 			return slices.ContainsFunc(group.Nodes, func(node model.NodeID) bool { return !slices.Contains(nodes, node) })
 		})
@@ -100,11 +104,11 @@ func (s *Service) restartBlockedGroups(ctx context.Context, nodes []model.NodeID
 	return shards.Wait()
 }
 
-func (s *Service) forceBlockedGroup(ctx context.Context, state *State, blocked *BlockedGroup) error {
+func (s *Service) forceBlockedGroup(ctx context.Context, current *state.State, blocked *BlockedGroup) error {
 	// A group without voters continues from any member that has a replica, and needs the responses of all.
-	group := &Group{Founders: state.MetadataGroup.Founders}
+	group := &state.Group{Founders: current.MetadataGroup.Founders}
 	if blocked.HasReplica {
-		group = maps.Collect(state.iterateGroups)[blocked.ID]
+		group = maps.Collect(current.IterateGroups)[blocked.ID]
 	}
-	return s.forceGroup(ctx, state, blocked.ID, group, nil)
+	return s.forceGroup(ctx, current, blocked.ID, group, nil)
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 // startCheckpointedLoop returns a cluster that is older than a replay from the index watermark.
 func startCheckpointedLoop(t *testing.T, nodeCount int) *controlLoop {
-	state := newTestState(t, nodeCount)
+	state := statetest.NewState(t, nodeCount)
 	state.Settings.Lookback = state.Settings.Window
 	loop := startControlLoop(t, state)
 	loop.runSteps(200)
@@ -39,20 +40,21 @@ func TestStandbysTakeOverAndCopyOnlyAfterTheReplacementDelay(t *testing.T) {
 	for index, assignment := range loop.state.Partitions {
 		require.Equal(t, before.Checkpoints[index].Standby, loop.state.Checkpoints[index].Standby)
 		if before.Partitions[index].Owner == "node2" {
-			if takenCounts[assignment.Owner]++; assignment.Owner != before.Checkpoints[index].Standby {
+			takenCounts[assignment.Owner]++
+			if assignment.Owner != before.Checkpoints[index].Standby {
 				transferCount++
 			}
 		}
 	}
 	require.Len(t, takenCounts, 4)
-	require.Less(t, transferCount, before.countLoads()["node2"].partitionCount/4)
+	require.Less(t, transferCount, countLoads(before)["node2"].partitionCount/4)
 	require.Positive(t, loop.controller.describeCluster(loop.state, loop.now).DegradedStreamCount)
 
 	loop.runSteps(10)
 	require.LessOrEqual(t, loop.state.CheckpointTime.Sub(before.CheckpointTime), before.Settings.ReportInterval)
 	loop.runSteps(15)
 	require.Equal(t, loop.state.Reported, loop.state.CheckpointTime)
-	require.Zero(t, loop.state.countLoads()["node2"].checkpointCount)
+	require.Zero(t, countLoads(loop.state)["node2"].checkpointCount)
 	require.Zero(t, loop.controller.describeCluster(loop.state, loop.now).DegradedStreamCount)
 }
 
@@ -65,7 +67,7 @@ func TestIndexesAreKeptUntilBothCopiesAreSynced(t *testing.T) {
 		require.Equal(t, checkpointTime, loop.state.CheckpointTime)
 		require.LessOrEqual(t, loop.state.GetIndexWatermark(), loop.state.Settings.GetEpoch(checkpointTime))
 	}
-	require.Equal(t, loop.state.getReplayWatermark(), loop.state.GetIndexWatermark())
+	require.Equal(t, loop.state.GetReplayWatermark(), loop.state.GetIndexWatermark())
 	require.Empty(t, loop.state.Losses)
 	loop.editHeartbeat = nil
 	loop.runSteps(1)
@@ -78,11 +80,11 @@ func TestDrainWaitsForTheNewCopiesOfCheckpoints(t *testing.T) {
 	loop.omitCheckpoints("node0")
 	loop.requireOperation(operation{SetDraining: &drainChange{"node3", true}})
 	loop.runSteps(20)
-	require.Zero(t, loop.state.countLoads()["node3"].partitionCount)
-	require.Positive(t, loop.state.countLoads()["node3"].checkpointCount)
+	require.Zero(t, countLoads(loop.state)["node3"].partitionCount)
+	require.Positive(t, countLoads(loop.state)["node3"].checkpointCount)
 	loop.editHeartbeat = nil
 	loop.runSteps(2)
-	require.True(t, loop.state.countLoads()["node3"].isDrained())
+	require.True(t, countLoads(loop.state)["node3"].isDrained())
 }
 
 func TestLostCheckpointIsNamedAndThenRecordedAsALoss(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -14,9 +15,7 @@ const (
 	slewDivisor = 100
 	// skewTolerance is the median skew below which cluster time is not corrected.
 	skewTolerance = 5 * time.Millisecond
-	// stepThreshold is the median skew above which cluster time jumps forward instead of slewing.
-	stepThreshold = 10 * time.Second
-	// stepConfirmationTime is how long the median skew must exceed stepThreshold, because a step cannot be undone.
+	// stepConfirmationTime is how long the median skew must exceed ClockStepThreshold, because a step cannot be undone.
 	stepConfirmationTime = 10 * time.Second
 	// maxSkewReportInterval is the longest time between two rounds of heartbeats that confirm one step.
 	maxSkewReportInterval = 3 * time.Second
@@ -50,7 +49,7 @@ type clusterClock struct {
 	// latest is the highest reading returned. After offset decreases, readings stay at it for a while.
 	latest     time.Duration
 	nextStepAt time.Duration
-	// The median skew has exceeded stepThreshold from the monotonic time skewedFrom to skewedTo, or both are zero.
+	// The median skew has exceeded ClockStepThreshold from the monotonic time skewedFrom to skewedTo, or both are zero.
 	skewedFrom, skewedTo time.Duration
 	// minRoundTrip is the lowest uncertainty of sampleCount readings of leaders.
 	minRoundTrip time.Duration
@@ -77,7 +76,7 @@ func (c *clusterClock) getMonotonicTimeLocked() time.Duration {
 	now := c.source.GetMonotonicTime()
 	if elapsed := now - c.checkedAt; elapsed >= jumpCheckInterval {
 		wallReading := c.getWallReading()
-		if jump := elapsed - max(wallReading-c.checkedWallReading, jumpCheckInterval); jump >= stepThreshold {
+		if jump := elapsed - max(wallReading-c.checkedWallReading, jumpCheckInterval); jump >= state.ClockStepThreshold {
 			c.origin, c.readAt = c.origin+jump, c.readAt+jump
 		}
 		c.checkedAt, c.checkedWallReading = c.source.GetMonotonicTime(), wallReading
@@ -123,7 +122,8 @@ func (c *clusterClock) getWallReading() time.Duration {
 func (c *clusterClock) recordRoundTrip(roundTrip time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sampleCount++; c.sampleCount == 1 || roundTrip < c.minRoundTrip {
+	c.sampleCount++
+	if c.sampleCount == 1 || roundTrip < c.minRoundTrip {
 		c.minRoundTrip = roundTrip
 	}
 }
@@ -136,7 +136,7 @@ func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.
 	defer c.mutex.Unlock()
 	latency, _ := c.splitRoundTrip()
 	lowest := reading - receivedAt
-	c.offset = clamp(c.offset, lowest+latency, lowest+uncertainty-latency)
+	c.offset = state.Clamp(c.offset, lowest+latency, lowest+uncertainty-latency)
 }
 
 // splitRoundTrip returns the part of minRoundTrip that counts as the latency from the leader, and the rest. The caller
@@ -178,16 +178,16 @@ func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.getMonotonicTimeLocked()
-	if correction >= stepThreshold {
+	if correction >= state.ClockStepThreshold {
 		if c.skewedTo == 0 || now-c.skewedTo > maxSkewReportInterval {
 			c.skewedFrom = now
 		}
 		c.skewedTo = now
 	}
-	if correction >= stepThreshold && now-c.skewedFrom >= stepConfirmationTime && now >= c.nextStepAt {
+	if correction >= state.ClockStepThreshold && now-c.skewedFrom >= stepConfirmationTime && now >= c.nextStepAt {
 		c.nextStepAt = now + minStepInterval
 	} else {
-		correction = clamp(correction, -elapsed/slewDivisor, elapsed/slewDivisor)
+		correction = state.Clamp(correction, -elapsed/slewDivisor, elapsed/slewDivisor)
 	}
 	c.offset += correction
 	return correction
@@ -206,7 +206,7 @@ func chooseStartReading(committed time.Duration, pings []*pingResponse) time.Dur
 	}
 	if len(clusterReadings) > 0 {
 		// A reading far above the others is from a clock that has jumped.
-		limit := getLowerMedian(clusterReadings) + stepThreshold
+		limit := getLowerMedian(clusterReadings) + state.ClockStepThreshold
 		clusterReadings = slices.DeleteFunc(clusterReadings, func(reading time.Duration) bool { return reading > limit })
 		return max(committed, slices.Max(clusterReadings))
 	}

@@ -5,29 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/platform/model"
+	"flowdedup/internal/cluster/state"
 )
 
 // A machine cannot see a fault that affects both of its clocks, so no clock is believed alone. A stream's follower
 // confirms each arrival time, and a member asks the leader to check its clock before it follows a reading that is over
 // ClockTolerance away. In either dispute, SynchronizeClock lets the majority decide. See journal/confirmed-arrivals.md.
 
-// ClockTolerance is the difference up to which two clocks agree.
-const ClockTolerance = 100 * time.Millisecond
-
-// ClockReading is a node's cluster time with the bounds that the node knows for the leader's time at that moment.
-type ClockReading struct {
-	// Time is View.GetTime.
-	Time, Earliest, Latest model.Time
-}
-
 // ReadClock implements StreamCatalog. Latest allows for a pause or a suspension that is not examined yet.
-func (s *Service) ReadClock() ClockReading {
+func (s *Service) ReadClock() state.ClockReading {
 	uncertainty, wallGain := s.GetClockUncertainty(), max(0, s.clock.getWallGain())
 	now := s.GetTime()
 	withGap, _ := s.clock.getReadingWithGap()
 	latest := convertToTime(withGap + wallGain + uncertainty)
-	return ClockReading{Time: now, Earliest: now.Add(-uncertainty), Latest: latest}
+	return state.ClockReading{Time: now, Earliest: now.Add(-uncertainty), Latest: latest}
 }
 
 // SynchronizeClock implements StreamCatalog. Concurrent calls share one round of pings.
@@ -40,7 +31,7 @@ func (s *Service) SynchronizeClock() {
 		pings = slices.DeleteFunc(pings, func(ping *pingResponse) bool {
 			return ping.Process == s.config.Self.Process || !ping.hasReliableClock()
 		})
-		if correction := s.clock.followMajority(pings, sentAt); correction.Abs() > ClockTolerance {
+		if correction := s.clock.followMajority(pings, sentAt); correction.Abs() > state.ClockTolerance {
 			s.config.Logger.Warn("correcting this machine's cluster time to that of most members", "correction", correction)
 		}
 		return struct{}{}, nil
@@ -58,12 +49,12 @@ func (c *clusterClock) followMajority(pings []*pingResponse, sentAt time.Duratio
 	defer c.mutex.Unlock()
 	corrections := []time.Duration{0}
 	for _, ping := range pings {
-		offset := clamp(c.offset, ping.ClusterReading-ping.receivedAt, ping.ClusterReading-sentAt)
+		offset := state.Clamp(c.offset, ping.ClusterReading-ping.receivedAt, ping.ClusterReading-sentAt)
 		corrections = append(corrections, offset-c.offset)
 	}
 	correction := getMajorityCorrection(corrections)
 	// A lead of this size is a leader's step that the others have yet to learn. checkGap removes such a jump.
-	if correction < -stepThreshold/2 {
+	if correction < -state.ClockStepThreshold/2 {
 		return 0
 	}
 	c.offset += correction
@@ -74,7 +65,7 @@ func (c *clusterClock) followMajority(pings []*pingResponse, sentAt time.Duratio
 // so that a correction needs a majority.
 func getMajorityCorrection(corrections []time.Duration) time.Duration {
 	lower := getLowerMedian(corrections)
-	return clamp(0, lower, corrections[len(corrections)/2])
+	return state.Clamp(0, lower, corrections[len(corrections)/2])
 }
 
 // contradictsReading reports whether applyLeaderReading would move a synchronized clock by over ClockTolerance.
@@ -82,5 +73,5 @@ func (c *clusterClock) contradictsReading(reading, uncertainty, receivedAt time.
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lowest := reading - receivedAt
-	return c.offset != 0 && (clamp(c.offset, lowest, lowest+uncertainty)-c.offset).Abs() > ClockTolerance
+	return c.offset != 0 && (state.Clamp(c.offset, lowest, lowest+uncertainty)-c.offset).Abs() > state.ClockTolerance
 }

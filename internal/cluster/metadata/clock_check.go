@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -56,13 +57,15 @@ func (s *Service) checkClock(hasResponse bool) error {
 
 // sampleClocks pings the voters of the metadata group and some other members. It takes the voters' addresses from
 // Raft, because those of state are outdated if the cluster has moved.
-func (s *Service) sampleClocks(ctx context.Context, state *State) (pings []*pingResponse, voterCount int) {
-	var sample []*Member
-	isSampled := func(member *Member) bool {
-		return slices.ContainsFunc(sample, func(other *Member) bool { return other.Process.Node == member.Process.Node })
+func (s *Service) sampleClocks(ctx context.Context, current *state.State) (pings []*pingResponse, voterCount int) {
+	var sample []*state.Member
+	isSampled := func(member *state.Member) bool {
+		return slices.ContainsFunc(sample, func(other *state.Member) bool {
+			return other.Process.Node == member.Process.Node
+		})
 	}
 	for _, replica := range s.group.GetStatus().Replicas {
-		voter := &Member{Process: model.Process{Node: replica.Node}, Address: replica.Address}
+		voter := &state.Member{Process: model.Process{Node: replica.Node}, Address: replica.Address}
 		if replica.Node == s.config.Self.Process.Node {
 			voter = &s.config.Self
 		}
@@ -70,9 +73,10 @@ func (s *Service) sampleClocks(ctx context.Context, state *State) (pings []*ping
 			sample = append(sample, voter)
 		}
 	}
-	others := slices.DeleteFunc(state.listMembers(), isSampled)
+	others := slices.DeleteFunc(current.ListMembers(), isSampled)
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return s.pingMembers(ctx, append(sample, others[:min(len(others), clockSampleSize)]...), peerCallTimeout), len(sample)
+	return s.pingMembers(ctx, append(sample, others[:min(len(others), clockSampleSize)]...),
+		state.PeerCallTimeout), len(sample)
 }
 
 func (l *leader) isTimeConfirmed(now model.Time) bool {
@@ -81,7 +85,7 @@ func (l *leader) isTimeConfirmed(now model.Time) bool {
 
 // confirmTime returns the time for the version after base. It fails if that time is far ahead of base, and most other
 // members, at least two, are far behind it by both of their clocks.
-func (l *leader) confirmTime(ctx context.Context, base *State) (model.Time, error) {
+func (l *leader) confirmTime(ctx context.Context, base *state.State) (model.Time, error) {
 	_ = l.waitForGapCheck(suspensionPingTimeout) // Otherwise the version has the time without the gap.
 	now := l.GetTime()
 	if now.Sub(base.Time) >= maxUnconfirmedTime && !l.isTimeConfirmed(now) {
@@ -91,7 +95,7 @@ func (l *leader) confirmTime(ctx context.Context, base *State) (model.Time, erro
 		})
 		behindCount := 0
 		for _, ping := range pings {
-			if now.Sub(convertToTime(max(ping.ClusterReading, ping.WallReading))) >= stepThreshold {
+			if now.Sub(convertToTime(max(ping.ClusterReading, ping.WallReading))) >= state.ClockStepThreshold {
 				behindCount++
 			}
 		}

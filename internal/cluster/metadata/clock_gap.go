@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -13,7 +14,7 @@ import (
 
 // A process reads its clock at least once in each clockPollInterval. A longer gap between two readings is a pause of
 // the process or a jump of its clocks, and only other members can tell which. Cluster time cannot decrease, so it omits
-// the gap until they have answered. A pause of downTimeout is a failure, even if no leader has marked the node down.
+// the gap until they have answered. A pause of DownTimeout is a failure, even if no leader has marked the node down.
 
 const (
 	clockPollInterval = 100 * time.Millisecond
@@ -122,24 +123,25 @@ func (s *Service) waitForGapCheck(timeout time.Duration) error {
 // checkGap pings the other live voters of the metadata group. The gap is a pause unless all answers without a gap of
 // their own are behind this process. It stays unconfirmed if no voter answers. The results are for singleflight.
 func (s *Service) checkGap() (any, error) {
-	state, sentAt := s.GetState(), s.getMonotonicTime()
-	voters := slices.DeleteFunc(slices.Clone(state.MetadataGroup.Voters), func(node model.NodeID) bool {
-		return node == s.config.Self.Process.Node || !state.IsLive(node)
+	current, sentAt := s.GetState(), s.getMonotonicTime()
+	voters := slices.DeleteFunc(slices.Clone(current.MetadataGroup.Voters), func(node model.NodeID) bool {
+		return node == s.config.Self.Process.Node || !current.IsLive(node)
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var isConfirmed atomic.Bool
-	pings := callEach(ctx, voters, peerCallTimeout, func(ctx context.Context, node model.NodeID) (*pingResponse, error) {
-		ping, err := pingMethod.Call(ctx, s.config.Transport, state.GetPeer(node), &transport.Empty{})
-		// The voter reads its clock after sentAt, so a delay cannot make a pause look like a jump.
-		if err == nil && ping.hasReliableClock() && s.clock.getReadingAt(sentAt)-ping.ClusterReading < ClockTolerance {
-			isConfirmed.Store(true)
-			cancel()
-		}
-		return ping, err
-	})
+	pings := callEach(ctx, voters, state.PeerCallTimeout,
+		func(ctx context.Context, node model.NodeID) (*pingResponse, error) {
+			ping, err := pingMethod.Call(ctx, s.config.Transport, current.GetPeer(node), &transport.Empty{})
+			// The voter reads its clock after sentAt, so a delay cannot make a pause look like a jump.
+			if err == nil && ping.hasReliableClock() && s.clock.getReadingAt(sentAt)-ping.ClusterReading < state.ClockTolerance {
+				isConfirmed.Store(true)
+				cancel()
+			}
+			return ping, err
+		})
 	if len(pings) == 0 && len(voters) > 0 {
-		time.Sleep(retryDelay)
+		time.Sleep(state.RetryDelay)
 		return nil, errTimeUnconfirmed
 	}
 	var latest time.Duration
@@ -161,8 +163,8 @@ func (s *Service) confirmGap(checkedAt time.Duration) {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	start, pauseLength := s.clock.takeGap(checkedAt)
-	if pauseLength >= downTimeout {
+	if pauseLength >= state.DownTimeout {
 		// assumeRefusals has covered the earlier part of a pause that exceeds a lease.
-		s.addRefusalLocked(max(start, s.GetTime().Add(-s.GetState().getLeaseDuration())))
+		s.addRefusalLocked(max(start, s.GetTime().Add(-s.GetState().GetLeaseDuration())))
 	}
 }

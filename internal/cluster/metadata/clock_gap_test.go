@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -112,7 +113,7 @@ func TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime(t *testing.T)
 		c.world.Heal()
 		time.Sleep(20 * time.Second)
 		c.requireCorrectArrivals(c.nodes...)
-		require.True(c, others[0].GetState().Refusals.containsTime(refusedAt))
+		require.True(c, others[0].GetState().Refusals.ContainsTime(refusedAt))
 	})
 }
 
@@ -136,7 +137,7 @@ func TestPauseThatMarksNoMemberDownCountsAsRefusal(t *testing.T) {
 			c.requireCorrectArrivals(c.nodes...)
 			time.Sleep(time.Minute)
 			state := others[0].GetState()
-			require.True(c, state.Refusals.coversRange(pause), state.Refusals)
+			require.True(c, state.Refusals.CoversRange(pause), state.Refusals)
 			c.requireMarksEnd(state, pause.To)
 		})
 	}
@@ -157,8 +158,9 @@ func (c *testCluster) requireTimeAfterUncheckedJump(jump time.Duration, nodes ..
 	for _, node := range nodes {
 		require.NoError(c, node.CorrectSuspension())
 		lead := node.GetTime().Sub(model.Time(time.Now().UnixMilli()))
-		require.True(c, lead >= -ClockTolerance && lead <= jump+ClockTolerance, "%s leads by %s", node.getID(), lead)
-		require.LessOrEqual(c, node.GetTime().Sub(nodes[0].GetTime()).Abs(), ClockTolerance)
+		require.True(c, lead >= -state.ClockTolerance &&
+			lead <= jump+state.ClockTolerance, "%s leads by %s", node.getID(), lead)
+		require.LessOrEqual(c, node.GetTime().Sub(nodes[0].GetTime()).Abs(), state.ClockTolerance)
 	}
 }
 
@@ -245,7 +247,7 @@ func TestJumpOfALeaderWithoutPingAnswersMovesAllNodesByAtMostTheJump(t *testing.
 		leader, _ := c.findLeader()
 		dropsPings.Store(true)
 		leader.advanceClocks(time.Second)
-		time.Sleep(maxHeartbeatHold + 2*leaderCallTimeout)
+		time.Sleep(state.MaxHeartbeatHold + 2*state.LeaderCallTimeout)
 		c.requireTimeAfterUncheckedJump(time.Second, c.nodes...)
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -40,7 +42,7 @@ type testNode struct {
 	*Service
 	cluster  *testCluster
 	server   *simhost.Machine
-	self     Member
+	self     state.Member
 	settings model.Settings
 	seeds    []string
 	editHost func(*host.Host)
@@ -56,7 +58,7 @@ func runClusterTest(t *testing.T, nodeCount int, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{T: t, world: simhost.NewWorld(1)}
 		for index := range nodeCount {
-			self := newTestMember(index)
+			self := statetest.NewMember(index)
 			c.nodes = append(c.nodes, &testNode{
 				cluster: c, server: c.world.GetMachine(self.Machine), self: *self, stop: func() {},
 				seeds:    []string{"node0:1", "node1:1", "node2:1"},
@@ -102,7 +104,7 @@ func (n *testNode) start() {
 	})
 	require.NoError(t, err)
 	spanCount, exited := new(atomic.Uint64), make(chan error, 1)
-	service.SetStatusSource(func() (status NodeStatus) {
+	service.SetStatusSource(func() (status state.NodeStatus) {
 		if state := service.GetState(); state.Version != 0 {
 			status = buildCurrentStatus(state, service.config.Self.Process.Node)
 		}
@@ -135,7 +137,7 @@ func createCluster(ctx context.Context, service *Service) error {
 	for {
 		err := service.CreateCluster(ctx)
 		isCertain := err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, ErrRejected)
-		if isCertain || host.Sleep(ctx, retryDelay) != nil {
+		if isCertain || host.Sleep(ctx, state.RetryDelay) != nil {
 			return err
 		}
 	}
@@ -223,7 +225,7 @@ func (c *testCluster) waitForExit(node *testNode) error {
 	return <-node.exited
 }
 
-func (c *testCluster) openStream(writer, follower *testNode) *Stream {
+func (c *testCluster) openStream(writer, follower *testNode) *state.Stream {
 	stream, err := writer.OpenStream(c.newContext(), follower.self.Process)
 	require.NoError(c, err)
 	require.Equal(c, stream, writer.GetState().Streams[stream.ID])
@@ -238,8 +240,10 @@ func (c *testCluster) migrateFromFormatVersion4() {
 
 func (c *testCluster) stopAtFormatVersion(version model.FormatVersion) {
 	leader, _ := c.findLeader()
-	state := leader.machine.getState().clone()
+	state := leader.machine.getState().Clone()
 	state.Version, state.FormatVersion, state.ColdStartTime = state.Version+100, version, 0
 	require.NoError(c, leader.proposeEntry(c.newContext(), &entry{Delta: encodeStoredSnapshot(state)}))
 	c.crashNodes(c.nodes...)
 }
+
+const day = 24 * time.Hour

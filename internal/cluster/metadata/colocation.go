@@ -3,53 +3,49 @@ package metadata
 import (
 	"slices"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
-// SharesMoreDomains reports whether m shares more failure domains with first than with second.
-func (m *Member) SharesMoreDomains(first, second *Member) bool {
-	return getOverlapCost(m, first) > getOverlapCost(m, second)
-}
-
 // canSeparate reports whether there are several holders, and a candidate shares fewer failure domains with holders[0]
 // than every other holder does.
-func (p *candidatePool) canSeparate(holders []*Member) bool {
-	if len(holders) < streamCopyCount {
+func (p *candidatePool) canSeparate(holders []*state.Member) bool {
+	if len(holders) < state.StreamCopyCount {
 		return false
 	}
-	first, cost := holders[0], sameMachineCost+sameZoneCost
+	first, cost := holders[0], state.SameMachineCost+state.SameZoneCost
 	for _, other := range holders[1:] {
-		cost = min(cost, getOverlapCost(other, first))
+		cost = min(cost, state.GetOverlapCost(other, first))
 	}
 	// The usual cases need no search, which takes long for all streams of a large cluster.
-	if cost == 0 || cost == sameZoneCost && len(p.zones) == 1 && p.zones[first.Zone] {
+	if cost == 0 || cost == state.SameZoneCost && len(p.zones) == 1 && p.zones[first.Zone] {
 		return false
 	}
 	return slices.ContainsFunc(p.candidates, func(target *candidate) bool {
-		return target.Member != first && getOverlapCost(target.Member, first) < cost
+		return target.Member != first && state.GetOverlapCost(target.Member, first) < cost
 	})
 }
 
-func (s *State) lookUpHolders(copies []Copy) []*Member {
-	holders := make([]*Member, len(copies))
+func lookUpHolders(current *state.State, copies []state.Copy) []*state.Member {
+	holders := make([]*state.Member, len(copies))
 	for index, streamCopy := range copies {
-		holders[index] = s.Members[streamCopy.Node]
+		holders[index] = current.Members[streamCopy.Node]
 	}
 	return holders
 }
 
 // countColocatedStreams counts the streams whose complete copies pool can separate. It omits an empty standby stream,
 // because a writer has no other choice if the other domains have only one node.
-func (c *controller) countColocatedStreams(state *State, pool *candidatePool) (count int) {
+func (c *controller) countColocatedStreams(current *state.State, pool *candidatePool) (count int) {
 	hasSeparatedStream, openCounts := map[model.Process]bool{}, map[model.Process]int{}
-	var emptyStreams []*Stream
-	for _, stream := range state.Streams {
+	var emptyStreams []*state.Stream
+	for _, stream := range current.Streams {
 		if !stream.IsSealed {
 			openCounts[stream.Writer]++
 		}
 		writer := c.nodes[stream.Writer.Node]
 		switch {
-		case !pool.canSeparate(state.listCompleteHolders(stream)):
+		case !pool.canSeparate(current.ListCompleteHolders(stream)):
 			hasSeparatedStream[stream.Writer] = hasSeparatedStream[stream.Writer] || !stream.IsSealed
 		case len(stream.Extents) > 0 || writer != nil && writer.status.StreamEnds[stream.ID].Size > 0:
 			count++
@@ -66,9 +62,9 @@ func (c *controller) countColocatedStreams(state *State, pool *candidatePool) (c
 	return count
 }
 
-func (c *controller) countColocatedCheckpoints(state *State, pool *candidatePool) (count int) {
+func (c *controller) countColocatedCheckpoints(state *state.State, pool *candidatePool) (count int) {
 	for index := 0; index < len(state.Checkpoints) && state.CheckpointTime != 0; index++ {
-		if pool.canSeparate(state.lookUpMembers(c.listCompleteCopies(state, model.Partition(index)))) {
+		if pool.canSeparate(state.LookUpMembers(c.listCompleteCopies(state, model.Partition(index)))) {
 			count++
 		}
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -13,15 +15,15 @@ func runWithFailureDomains(t *testing.T, test func(loop *controlLoop, addDomain 
 	t.Parallel()
 	for name, machineCount := range map[string]int{"zone": 5, "machine": 1} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newZonedState(t, 5, machineCount, 1))
+			loop := startControlLoop(t, statetest.NewZonedState(t, 5, machineCount, 1))
 			test(loop, func() {
 				require.Zero(t, loop.countColocatedCopies(), "one domain allows no better placement")
-				loop.commitChange(func(next *State) {
+				loop.commitChange(func(next *state.State) {
 					for _, node := range []model.NodeID{"node3", "node4"} {
 						if name == "zone" {
-							next.editMember(node).Zone = "added"
+							next.EditMember(node).Zone = "added"
 						} else {
-							next.editMember(node).Machine = "added"
+							next.EditMember(node).Machine = "added"
 						}
 					}
 				})
@@ -73,7 +75,7 @@ func TestOpenColocatedStreamIsReportedUnlessItIsAnEmptyStandby(t *testing.T) {
 		require.Zero(loop, loop.countColocatedCopies())
 		loop.editHeartbeat = func(request *heartbeatRequest) bool {
 			if request.Process == colocated.Writer {
-				request.Status.StreamEnds = map[model.StreamID]Extent{colocated.ID: {Epoch: colocated.FirstEpoch, Size: 1}}
+				request.Status.StreamEnds = map[model.StreamID]state.Extent{colocated.ID: {Epoch: colocated.FirstEpoch, Size: 1}}
 			}
 			return true
 		}
@@ -100,7 +102,7 @@ func TestCheckpointsAreReportedUntilTheirCopiesAreSeparated(t *testing.T) {
 
 func TestFollowerWhoseCopyWasDroppedCountsOnlyAfterItConfirms(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newZonedState(t, 3, 3, 2))
+	loop := startControlLoop(t, statetest.NewZonedState(t, 3, 3, 2))
 	id := loop.addSealedStream("node0", "node2")
 	loop.runSteps(1)
 	loop.confirmCopy(id, "node1")

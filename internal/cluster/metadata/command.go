@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -32,16 +33,6 @@ type commandHeader struct {
 	LaterSubjects []string `cbor:",omitempty"`
 }
 
-// CommandResult is the outcome of an operator's command, whether it was applied or rejected.
-type CommandResult struct {
-	Deadline model.Time
-	// Version is the version that has the outcome.
-	Version   uint64
-	Rejection string               `cbor:",omitempty"`
-	Rules     *model.IdentityRules `cbor:",omitempty"`
-	Subjects  []string             `cbor:",omitempty"`
-}
-
 // isCommand reports whether o must apply at most once. The other operations are idempotent or name what they replace.
 func (o *operation) isCommand() bool {
 	return o.SetDraining != nil || o.RemoveNode != nil || o.DeclareLost != nil || o.SetLimits != nil ||
@@ -50,36 +41,36 @@ func (o *operation) isCommand() bool {
 
 // applyOnce executes o on a cloned state, unless it is a command that has a result already, is past its deadline or
 // may have been followed by another. inheritedVersion is the version from which this leader has continued.
-func (o *operation) applyOnce(state *State, inheritedVersion uint64, response *operationResponse) {
+func (o *operation) applyOnce(current *state.State, inheritedVersion uint64, response *operationResponse) {
 	if o.Command != nil {
-		if result := state.Commands[o.Command.ID]; result != nil {
+		if result := current.Commands[o.Command.ID]; result != nil {
 			response.Rejection, response.Rules = result.Rejection, result.Rules
 			return
 		}
-		if state.Time > o.Command.Deadline {
-			response.ExpiredAt = state.Time
+		if current.Time > o.Command.Deadline {
+			response.ExpiredAt = current.Time
 			return
 		}
-		response.IsSuperseded = o.isSuperseded(state)
-		response.IsBaseStale = response.IsSuperseded || !state.hasCommandsAfter(o.Command.BaseVersion, inheritedVersion)
+		response.IsSuperseded = o.isSuperseded(current)
+		response.IsBaseStale = response.IsSuperseded || !hasCommandsAfter(current, o.Command.BaseVersion, inheritedVersion)
 		if response.IsBaseStale {
 			return
 		}
 	}
-	if err := o.applyTo(state, response); err != nil {
+	if err := o.applyTo(current, response); err != nil {
 		response.Rejection = err.Error()
 	}
 	if o.Command != nil {
-		state.Commands[o.Command.ID] = &CommandResult{
-			Deadline: o.Command.Deadline, Version: state.Version, Rejection: response.Rejection, Rules: response.Rules,
+		current.Commands[o.Command.ID] = &state.CommandResult{
+			Deadline: o.Command.Deadline, Version: current.Version, Rejection: response.Rejection, Rules: response.Rules,
 			Subjects: o.listSubjects(),
 		}
 	}
 }
 
-func (s *State) pruneCommandResults() {
-	maps.DeleteFunc(s.Commands, func(_ uint64, result *CommandResult) bool {
-		return s.Time > result.Deadline && s.Version-result.Version > commandResultVersionCount
+func pruneCommandResults(current *state.State) {
+	maps.DeleteFunc(current.Commands, func(_ uint64, result *state.CommandResult) bool {
+		return current.Time > result.Deadline && current.Version-result.Version > commandResultVersionCount
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -85,7 +86,7 @@ func listNodeSubjects(nodes ...model.NodeID) (subjects []string) {
 }
 
 // isSuperseded reports whether a command for a subject of o's request was applied after o's base version.
-func (o *operation) isSuperseded(state *State) bool {
+func (o *operation) isSuperseded(state *state.State) bool {
 	subjects := append(o.listSubjects(), o.Command.LaterSubjects...)
 	isShared := func(subject string) bool { return slices.Contains(subjects, subject) }
 	for _, result := range state.Commands {
@@ -97,8 +98,8 @@ func (o *operation) isSuperseded(state *State) bool {
 	return false
 }
 
-// hasCommandsAfter reports whether version precedes s, and s.Commands has every later command. Those up to
+// hasCommandsAfter reports whether version precedes state, and state.Commands has every later command. Those up to
 // inheritedVersion may have been only in a previous leader's memory.
-func (s *State) hasCommandsAfter(version, inheritedVersion uint64) bool {
-	return version >= inheritedVersion && version < s.Version && s.Version-version <= commandResultVersionCount
+func hasCommandsAfter(state *state.State, version, inheritedVersion uint64) bool {
+	return version >= inheritedVersion && version < state.Version && state.Version-version <= commandResultVersionCount
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -19,7 +21,7 @@ func TestCommandOfAClientThatHasNotConfirmedAVersionDoesNotApply(t *testing.T) {
 		c.crashNodes(c.nodes[3])
 		require.ErrorAs(c, caller.DeclareLost(ctx, []model.NodeID{"node3"}), new(*StaleBaseError))
 		time.Sleep(10 * time.Second)
-		require.Equal(c, getDefaultLimits(), caller.GetState().Limits)
+		require.Equal(c, state.GetDefaultLimits(), caller.GetState().Limits)
 		require.Len(c, caller.GetState().Members, 4)
 	})
 }
@@ -58,15 +60,15 @@ func TestCommandAppliesOnlyIfNoneForItsSubjectCanHaveFollowedItsBase(t *testing.
 		"previous leader": {version - 2, version - 1, "", false},
 		"future base":     {version, 1, "limits", false},
 	} {
-		state := newTestState(t, 3)
-		state.Version = version
-		state.Commands = map[uint64]*CommandResult{1: {Version: version - 1, Subjects: []string{test.subject}}}
+		current := statetest.NewState(t, 3)
+		current.Version = version
+		current.Commands = map[uint64]*state.CommandResult{1: {Version: version - 1, Subjects: []string{test.subject}}}
 		request := operation{
-			Command:   &commandHeader{ID: 2, Deadline: state.Time, BaseVersion: test.base},
+			Command:   &commandHeader{ID: 2, Deadline: current.Time, BaseVersion: test.base},
 			SetLimits: &model.Limits{Retention: day},
 		}
-		request.applyOnce(state, test.inherited, new(operationResponse))
-		require.Equal(t, test.isApplied, state.Limits.Retention == day, name)
+		request.applyOnce(current, test.inherited, new(operationResponse))
+		require.Equal(t, test.isApplied, current.Limits.Retention == day, name)
 	}
 }
 

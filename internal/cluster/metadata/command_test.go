@@ -7,17 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 // deliverCommand sends one attempt of request with id, and returns its response and the state that reflects it.
-func (n *testNode) deliverCommand(request operation, id uint64, deadline model.Time) (*operationResponse, *State) {
+func (n *testNode) deliverCommand(
+	request operation, id uint64, deadline model.Time,
+) (*operationResponse, *state.State) {
 	c := n.cluster
 	request.Command = &commandHeader{ID: id, Deadline: deadline, BaseVersion: n.GetState().Version}
 	response, err := callLeader(c.newContext(), n.Service, operationMethod, &request)
 	require.NoError(c, err)
 	require.False(c, response.IsBaseStale)
-	hasOutcome := func(state *State) bool { return state.Version >= response.Version }
+	hasOutcome := func(state *state.State) bool { return state.Version >= response.Version }
 	require.NoError(c, n.waitForState(c.newContext(), hasOutcome))
 	return response, n.GetState()
 }
@@ -26,29 +30,31 @@ func TestDelayedDuplicateOfACommandHasNoEffect(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		first, second operation
-		getValue      func(*State) any
+		getValue      func(*state.State) any
 	}{
 		"limits": {
 			operation{SetLimits: &model.Limits{Retention: time.Minute}}, operation{SetLimits: &model.Limits{Retention: day}},
-			func(state *State) any { return state.Limits },
+			func(state *state.State) any { return state.Limits },
 		},
 		"identity": {
 			operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"a"}}},
 			operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"b"}}},
-			func(state *State) any { return state.Identity },
+			func(state *state.State) any { return state.Identity },
 		},
 		"draining": {
 			operation{SetDraining: &drainChange{"node3", true}}, operation{SetDraining: &drainChange{"node3", false}},
-			func(state *State) any { return state.Members["node3"].IsDraining },
+			func(state *state.State) any { return state.Members["node3"].IsDraining },
 		},
 		"service limit": {
 			operation{SetServiceLimit: &ServiceLimitChange{Service: "cart", Mode: quota.Fixed}},
 			operation{SetServiceLimit: &ServiceLimitChange{Service: "cart", Mode: quota.Automatic}},
-			func(state *State) any { return len(state.ServiceLimits) },
+			func(state *state.State) any { return len(state.ServiceLimits) },
 		},
 		"rejected removal": {
 			operation{RemoveNode: new(model.NodeID("node3"))}, operation{SetDraining: &drainChange{"node3", true}},
-			func(state *State) any { return state.Members["node3"] != nil && !state.Members["node3"].IsLeaving },
+			func(state *state.State) any {
+				return state.Members["node3"] != nil && !state.Members["node3"].IsLeaving
+			},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,9 +102,9 @@ func TestCommandDoesNotApplyAfterItsDeadline(t *testing.T) {
 		c.startNodes(c.nodes...)
 		_, others := c.findLeader()
 		caller, limits := others[0], model.Limits{Retention: time.Minute}
-		response, state := caller.deliverCommand(operation{SetLimits: &limits}, 1, caller.GetTime().Add(-time.Second))
+		response, current := caller.deliverCommand(operation{SetLimits: &limits}, 1, caller.GetTime().Add(-time.Second))
 		require.NotZero(c, response.ExpiredAt)
-		require.Equal(c, getDefaultLimits(), state.Limits)
+		require.Equal(c, state.GetDefaultLimits(), current.Limits)
 
 		// A caller whose clock is behind is still waiting, and so extends the deadline.
 		caller.clock.mutex.Lock()
@@ -112,14 +118,14 @@ func TestCommandDoesNotApplyAfterItsDeadline(t *testing.T) {
 
 func TestCommandResultsArePrunedOnlyAfterTheirDeadline(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 3)
-	state.Version = 2 * commandResultVersionCount
-	state.Commands = map[uint64]*CommandResult{
-		1: {Deadline: state.Time - 1, Version: 1},
-		2: {Deadline: state.Time, Version: 1},
-		3: {Deadline: state.Time - 1, Version: state.Version - 1},
+	current := statetest.NewState(t, 3)
+	current.Version = 2 * commandResultVersionCount
+	current.Commands = map[uint64]*state.CommandResult{
+		1: {Deadline: current.Time - 1, Version: 1},
+		2: {Deadline: current.Time, Version: 1},
+		3: {Deadline: current.Time - 1, Version: current.Version - 1},
 	}
-	state.pruneCommandResults()
-	require.Len(t, state.Commands, 2)
-	require.NotContains(t, state.Commands, uint64(1))
+	pruneCommandResults(current)
+	require.Len(t, current.Commands, 2)
+	require.NotContains(t, current.Commands, uint64(1))
 }

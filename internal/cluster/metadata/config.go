@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -21,7 +22,7 @@ type Config struct {
 	// Directory must exist. The Service stores in it the files that docs/formats/metadata.md describes.
 	Directory string
 	// Self describes this node. Options, IsDown and IsDraining are ignored.
-	Self Member
+	Self state.Member
 	// Seeds lists peer addresses of the cluster. One live seed suffices to join. See also CreateCluster.
 	Seeds []string
 	// Settings holds the values that the operator specified. A zero field takes its default in a new

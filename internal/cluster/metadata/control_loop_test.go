@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"fmt"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -10,15 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
-
-const testStartTime model.Time = 1_800_000_000_000
 
 // controlLoop runs a controller against model nodes that do their assigned work at once.
 type controlLoop struct {
 	testing.TB
-	state      *State
+	state      *state.State
 	controller *controller
 	now        time.Duration
 	// timeOffset is the sum of the steps of cluster time.
@@ -27,28 +26,7 @@ type controlLoop struct {
 	editHeartbeat func(*heartbeatRequest) bool
 }
 
-func newTestMember(index int) *Member {
-	name := fmt.Sprintf("node%d", index)
-	return &Member{
-		Process: model.Process{Node: model.NodeID(name), StoreID: uint64(index + 1), RunID: 1},
-		Address: name + ":1", Machine: name,
-	}
-}
-
-func newTestState(t testing.TB, nodeCount int) *State {
-	configuration, err := (&Config{ExpectedNodeCount: nodeCount}).buildConfiguration()
-	require.NoError(t, err)
-	record := &clusterRecord{Configuration: configuration}
-	for index := range nodeCount {
-		record.Members = append(record.Members, newTestMember(index))
-	}
-	state := record.buildState()
-	state.Version = 1
-	state.setOrigin(testStartTime)
-	return state
-}
-
-func startControlLoop(t testing.TB, state *State) *controlLoop {
+func startControlLoop(t testing.TB, state *state.State) *controlLoop {
 	loop := &controlLoop{TB: t, state: state, controller: newController(slog.New(slog.DiscardHandler), 0)}
 	loop.runSteps(3)
 	return loop
@@ -63,8 +41,8 @@ func (l *controlLoop) runSteps(count int) {
 				l.controller.recordHeartbeat(request, l.now)
 			}
 		}
-		l.commitChange(func(next *State) {
-			next.advanceTime(testStartTime.Add(l.now+l.timeOffset), l.now)
+		l.commitChange(func(next *state.State) {
+			advanceTime(next, statetest.StartTime.Add(l.now+l.timeOffset), l.now)
 			l.controller.updateState(next, l.now)
 		})
 	}
@@ -72,22 +50,22 @@ func (l *controlLoop) runSteps(count int) {
 
 // commitChange applies change to a clone of the state. It checks that the previous version is not
 // modified, and that the delta reproduces the result.
-func (l *controlLoop) commitChange(change func(*State)) {
+func (l *controlLoop) commitChange(change func(*state.State)) {
 	base := l.state
-	baseCopy, err := applyDeltas(&State{}, encodeSnapshot(base))
+	baseCopy, err := state.ApplyDeltas(&state.State{}, state.EncodeSnapshot(base))
 	require.NoError(l, err)
-	next := base.clone()
+	next := base.Clone()
 	next.Version++
 	change(next)
 	l.controller.assumeRefusals(base, next)
 	require.True(l, reflect.DeepEqual(base, baseCopy), "the base version was modified")
-	l.state, err = applyDeltas(base, encodeDelta(base, next))
+	l.state, err = state.ApplyDeltas(base, state.EncodeDelta(base, next))
 	require.NoError(l, err)
 	require.True(l, reflect.DeepEqual(next, l.state), "the delta does not reproduce the state")
 }
 
 func (l *controlLoop) executeOperation(request operation) (response operationResponse, err error) {
-	l.commitChange(func(next *State) { err = request.applyTo(next, &response) })
+	l.commitChange(func(next *state.State) { err = request.applyTo(next, &response) })
 	return response, err
 }
 
@@ -104,11 +82,11 @@ func (l *controlLoop) requireRejection(request operation, message string) {
 
 func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 	var requests []*heartbeatRequest
-	for _, member := range l.state.listMembers() {
+	for _, member := range l.state.ListMembers() {
 		request := &heartbeatRequest{Process: member.Process, Status: buildCurrentStatus(l.state, member.Process.Node)}
 		request.Version = l.state.Version
-		request.LatestFormat, request.Time = model.LatestFormatVersion, testStartTime.Add(l.now+l.timeOffset)
-		for id, group := range l.state.iterateGroups {
+		request.LatestFormat, request.Time = model.LatestFormatVersion, statetest.StartTime.Add(l.now+l.timeOffset)
+		for id, group := range l.state.IterateGroups {
 			if slices.Index(group.Desired, member.Process.Node) == 0 {
 				request.Groups = append(request.Groups, groupReport{Group: id, Voters: group.Desired})
 			}
@@ -119,28 +97,29 @@ func (l *controlLoop) buildHeartbeats() []*heartbeatRequest {
 }
 
 // buildCurrentStatus returns the status of a node that has done all of its work up to the frontier.
-func buildCurrentStatus(state *State, node model.NodeID) NodeStatus {
-	var status NodeStatus
-	cursor := state.Settings.GetInterval(state.Settings.GetEpochStart(state.Frontier).Add(-state.Settings.Window)).From
-	cursor = max(cursor, state.Settings.Origin)
-	for index, assignment := range state.Partitions {
+func buildCurrentStatus(current *state.State, node model.NodeID) state.NodeStatus {
+	var status state.NodeStatus
+	cursor := current.Settings.GetInterval(
+		current.Settings.GetEpochStart(current.Frontier).Add(-current.Settings.Window)).From
+	cursor = max(cursor, current.Settings.Origin)
+	for index, assignment := range current.Partitions {
 		if assignment.Owner == node || assignment.Successor == node {
 			status.Partitions = append(status.Partitions,
-				PartitionProgress{Partition: model.Partition(index), Epoch: state.Frontier, Reported: cursor})
+				state.PartitionProgress{Partition: model.Partition(index), Epoch: current.Frontier, Reported: cursor})
 		}
 	}
-	for index, copies := range state.Checkpoints {
-		if assignment := state.Partitions[index]; node == assignment.Owner || node == copies.Standby {
-			status.Checkpoints = append(status.Checkpoints, CheckpointRange{Partition: model.Partition(index), To: cursor})
+	for index, copies := range current.Checkpoints {
+		if assignment := current.Partitions[index]; node == assignment.Owner || node == copies.Standby {
+			status.Checkpoints = append(status.Checkpoints, state.CheckpointRange{Partition: model.Partition(index), To: cursor})
 		}
 	}
-	for index, group := range state.Shards {
+	for index, group := range current.Shards {
 		if group.Leader == node {
 			status.Shards = append(status.Shards,
-				ShardProgress{Shard: model.Shard(index), Reported: cursor, CompleteCursor: cursor, Cursor: cursor})
+				state.ShardProgress{Shard: model.Shard(index), Reported: cursor, CompleteCursor: cursor, Cursor: cursor})
 		}
 	}
-	status.HasClosedPorts = state.Members[node] != nil && state.Members[node].IsLeaving
+	status.HasClosedPorts = current.Members[node] != nil && current.Members[node].IsLeaving
 	return status
 }
 
@@ -148,6 +127,6 @@ func (l *controlLoop) dropHeartbeats(nodes ...model.NodeID) {
 	l.editHeartbeat = func(request *heartbeatRequest) bool { return !slices.Contains(nodes, request.Process.Node) }
 }
 
-func newRegistration(member Member, replacedIncarnation uint64) *registration {
+func newRegistration(member state.Member, replacedIncarnation uint64) *registration {
 	return &registration{Member: member, Replaces: replacedIncarnation, LatestFormat: model.LatestFormatVersion}
 }

@@ -9,24 +9,16 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 const (
-	// downTimeout is the heartbeat age at which a member is marked down.
-	downTimeout = 3 * time.Second
-	// reconnectAllowance extends downTimeout after a leader change, because a node first has to time
+	// reconnectAllowance extends DownTimeout after a leader change, because a node first has to time
 	// out on the previous leader.
-	reconnectAllowance = leaderCallTimeout
+	reconnectAllowance = state.LeaderCallTimeout
 	// replacementDelay is how long a member is down before its replicas and copies are recreated.
 	replacementDelay = 20 * time.Second
-
-	// Every node pulls from every other when the frontier advances, so the step grows with the cluster.
-	frontierStepPerNode = 20 * time.Millisecond
-	maxFrontierStep     = 5 * time.Second
-	// frontierDelay keeps one whole epoch between the frontier and the current epoch, so that a node
-	// whose clock is slightly behind can append to a stream that it has just opened.
-	frontierDelay = 2
 )
 
 // controller holds what one leader has learned from heartbeats, and derives state changes from it.
@@ -64,8 +56,8 @@ type controller struct {
 	searchTime time.Duration
 
 	// domains are those of domainsState.
-	domains      failureDomains
-	domainsState *State
+	domains      state.FailureDomains
+	domainsState *state.State
 }
 
 // observedNode describes the registered process of a member.
@@ -78,8 +70,8 @@ type observedNode struct {
 	lastSeenAt  time.Duration
 	lastLiveAt  time.Duration
 	// refusals, rejections, accountedEnd and oldestCommitWait are from the heartbeat with the highest Time.
-	refusals         RefusalHistory
-	rejections       RejectionPeriods
+	refusals         state.RefusalHistory
+	rejections       state.RejectionPeriods
 	accountedEnd     model.Time
 	oldestCommitWait model.Time
 	// usageEnd is the highest quota.Report.EndTime.
@@ -90,7 +82,7 @@ type observedNode struct {
 	latestFormat model.FormatVersion
 	// failedPingAt is when the last unanswered ping was sent.
 	failedPingAt time.Duration
-	// resumedAt is the time of the last heartbeat that followed over downTimeout of silence, or zero.
+	// resumedAt is the time of the last heartbeat that followed over DownTimeout of silence, or zero.
 	resumedAt time.Duration
 	// resumptionCount counts the consecutive such heartbeats that were at most recurrenceInterval apart.
 	resumptionCount int
@@ -100,7 +92,7 @@ type observedNode struct {
 	// clockSkew is the node's wall clock minus cluster time. takeSkews resets uncorrectedSkew.
 	clockSkew, uncorrectedSkew time.Duration
 	// status has its Partitions in ascending order.
-	status           NodeStatus
+	status           state.NodeStatus
 	detours          []string
 	unreachablePeers []model.NodeID
 	reachability     reachabilityObserver
@@ -121,7 +113,7 @@ type nodeHistory struct {
 }
 
 type observedShard struct {
-	ShardProgress
+	state.ShardProgress
 	expiredBefore model.Time
 	materializer  stallDetector
 	// keepsLeaderUntil is spaceRecoveryDelay after the last time that a majority of the replicas had paused storing.
@@ -146,7 +138,7 @@ func newController(logger *slog.Logger, now time.Duration) *controller {
 
 // delayFailureDetection gives the members time to reach a leader that was not receiving heartbeats.
 func (c *controller) delayFailureDetection(now time.Duration) {
-	c.detectsFailuresFrom = now + downTimeout + reconnectAllowance
+	c.detectsFailuresFrom = now + state.DownTimeout + reconnectAllowance
 }
 
 // observeNode returns the record of a registered process, creating it if necessary.
@@ -161,7 +153,7 @@ func (c *controller) observeNode(process model.Process, now time.Duration) *obse
 		if previous != nil {
 			node.nodeHistory, node.crashCount = previous.nodeHistory, previous.countCrashes(now)
 			node.lastLiveAt = previous.lastLiveAt
-			node.unverifiedUntil = now + downTimeout
+			node.unverifiedUntil = now + state.DownTimeout
 		}
 		c.nodes[process.Node] = node
 	}
@@ -178,7 +170,7 @@ func (c *controller) observeShard(shard model.Shard) *observedShard {
 // recordHeartbeat stores the heartbeat of a registered process.
 func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duration) {
 	node := c.observeNode(request.Process, now)
-	if node.hasReported && now-node.lastSeenAt > downTimeout+c.getSearchAllowance(node) {
+	if node.hasReported && now-node.lastSeenAt > state.DownTimeout+c.getSearchAllowance(node) {
 		if now-node.resumedAt > recurrenceInterval {
 			node.resumptionCount = 0
 		}
@@ -194,7 +186,7 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 	node.latestFormat = request.LatestFormat
 	node.addRefusals(request)
 	c.addDeliveries(node, request.Status.Usage)
-	slices.SortFunc(node.status.Partitions, func(a, b PartitionProgress) int {
+	slices.SortFunc(node.status.Partitions, func(a, b state.PartitionProgress) int {
 		return cmp.Compare(a.Partition, b.Partition)
 	})
 	for _, progress := range request.Status.Shards {
@@ -207,79 +199,62 @@ func (c *controller) recordHeartbeat(request *heartbeatRequest, now time.Duratio
 		c.observeShard(id).expiredBefore = expiredBefore
 	}
 	for _, report := range request.Groups {
-		if known := c.groups[report.Group]; report.Term >= known.Term || now-known.reportedAt > downTimeout {
+		if known := c.groups[report.Group]; report.Term >= known.Term || now-known.reportedAt > state.DownTimeout {
 			c.groups[report.Group] = observedGroup{groupReport: report, leader: request.Process.Node, reportedAt: now}
 		}
 	}
 }
 
 // findProgress returns the progress that node last reported for partition.
-func (c *controller) findProgress(node model.NodeID, partition model.Partition) (PartitionProgress, bool) {
+func (c *controller) findProgress(node model.NodeID, partition model.Partition) (state.PartitionProgress, bool) {
 	if observed := c.nodes[node]; observed != nil {
 		index, isFound := slices.BinarySearchFunc(observed.status.Partitions, partition,
-			func(progress PartitionProgress, target model.Partition) int {
+			func(progress state.PartitionProgress, target model.Partition) int {
 				return cmp.Compare(progress.Partition, target)
 			})
 		if isFound {
 			return observed.status.Partitions[index], true
 		}
 	}
-	return PartitionProgress{}, false
+	return state.PartitionProgress{}, false
 }
 
 // updateState runs one control step on a cloned state whose Time is current.
-func (c *controller) updateState(state *State, now time.Duration) {
-	c.updateLiveness(state, now)
-	c.raiseFormatVersion(state)
-	state.startTerm(c.termID, false)
-	state.upgradeIdentity()
-	c.markFillingDisks(state)
-	c.updateRefusalHistory(state)
-	c.updateRejections(state)
-	state.advanceFrontier(c.getFrontierLimit(state))
-	c.advanceCursors(state)
-	c.updateExpiry(state, now)
-	c.measureCursorStalls(state, now)
-	c.updateGroupLeaders(state)
-	c.updateLossyBuckets(state)
-	c.suspendStalledNodes(state, now)
-	c.updateWorkShares(state, now)
-	c.completeHandovers(state)
-	isAssembler := func(member *Member) bool { return state.isWorker(member) && !c.isSuspended(member, now) }
-	if !c.isAwaitingMembers(state, now) {
-		assemblers := newCandidatePool(state, isAssembler, (*Member).isActive, (*Member).isLive)
-		c.applyWorkShares(assemblers, len(state.Partitions))
-		placePartitions(state, assemblers)
+func (c *controller) updateState(current *state.State, now time.Duration) {
+	c.updateLiveness(current, now)
+	c.raiseFormatVersion(current)
+	current.StartTerm(c.termID, false)
+	upgradeIdentity(current)
+	c.markFillingDisks(current)
+	c.updateRefusalHistory(current)
+	c.updateRejections(current)
+	current.AdvanceFrontier(c.getFrontierLimit(current))
+	c.advanceCursors(current)
+	c.updateExpiry(current, now)
+	c.measureCursorStalls(current, now)
+	c.updateGroupLeaders(current)
+	c.updateLossyBuckets(current)
+	c.suspendStalledNodes(current, now)
+	c.updateWorkShares(current, now)
+	c.completeHandovers(current)
+	isAssembler := func(member *state.Member) bool { return current.IsWorker(member) && !c.isSuspended(member, now) }
+	if !c.isAwaitingMembers(current, now) {
+		assemblers := newCandidatePool(current, isAssembler, (*state.Member).IsActive, (*state.Member).IsLive)
+		c.applyWorkShares(assemblers, len(current.Partitions))
+		placePartitions(current, assemblers)
 	}
-	c.maintainCheckpoints(state, now)
-	state.AdvanceIndexWatermark()
-	c.placeGroups(state, now)
-	c.maintainStreams(state, now)
-	c.updateRefusal(state, now)
-	c.updateServiceLimits(state)
-	state.pruneHistory()
-	state.pruneCommandResults()
-	c.deleteLeavingMembers(state)
+	c.maintainCheckpoints(current, now)
+	current.AdvanceIndexWatermark()
+	c.placeGroups(current, now)
+	c.maintainStreams(current, now)
+	c.updateRefusal(current, now)
+	c.updateServiceLimits(current)
+	pruneHistory(current)
+	pruneCommandResults(current)
+	c.deleteLeavingMembers(current)
 }
 
-// GetFrontierStep returns the number of epochs by which the frontier advances at a time.
-func (s *State) GetFrontierStep() model.Epoch {
-	step := min(time.Duration(len(s.Members))*frontierStepPerNode, maxFrontierStep)
-	return max(1, model.Epoch(step/s.Settings.EpochLength))
-}
-
-// GetStepEnd returns the first epoch at or after epoch at which the frontier can stop.
-func (s *State) GetStepEnd(epoch model.Epoch) model.Epoch {
-	step := s.GetFrontierStep()
-	return (epoch + step - 1) / step * step
-}
-
-// advanceFrontier moves the frontier to the last step at or before limit.
-func (s *State) advanceFrontier(limit model.Epoch) {
-	s.Frontier = max(s.Frontier, s.GetStepEnd(limit+1)-s.GetFrontierStep())
-}
-
-func (c *controller) advanceCursors(state *State) {
+func (c *controller) advanceCursors(state *state.State) {
 	lowest := c.observeShard(0).ShardProgress
 	for index := range state.Shards {
 		shard := c.observeShard(model.Shard(index))
@@ -292,12 +267,12 @@ func (c *controller) advanceCursors(state *State) {
 	state.Cursor = max(state.Cursor, lowest.Cursor)
 }
 
-func (c *controller) updateGroupLeaders(state *State) {
-	for id, group := range state.iterateGroups {
-		if observed := c.groups[id]; state.Members[observed.leader] != nil {
+func (c *controller) updateGroupLeaders(current *state.State) {
+	for id, group := range current.IterateGroups {
+		if observed := c.groups[id]; current.Members[observed.leader] != nil {
 			group.Leader = observed.leader
-			group.Voters = slices.DeleteFunc(sortNodes(observed.Voters), func(node model.NodeID) bool {
-				return state.Members[node] == nil
+			group.Voters = slices.DeleteFunc(state.SortNodes(observed.Voters), func(node model.NodeID) bool {
+				return current.Members[node] == nil
 			})
 		}
 	}

@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 func TestNewLeaderWaitsBeforeMarkingMembersDown(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.dropHeartbeats("node2")
 	loop.runSteps(5)
 	require.True(t, loop.state.Members["node2"].IsDown)
@@ -28,19 +30,19 @@ func TestNewLeaderWaitsBeforeMarkingMembersDown(t *testing.T) {
 
 func TestFailedDiskMarksMemberDown(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
 		request.Status.IsDiskFailed = request.Process.Node == "node1"
 		return true
 	}
 	loop.runSteps(1)
 	require.True(t, loop.state.Members["node1"].IsDown)
-	require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+	require.Zero(t, countLoads(loop.state)["node1"].partitionCount)
 }
 
 func TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	// isMarkedDown runs stepCount steps in which only the nodes of latencies send heartbeats.
 	isMarkedDown := func(stepCount int, latencies map[model.NodeID]time.Duration) bool {
 		loop.editHeartbeat = func(request *heartbeatRequest) (isSent bool) {
@@ -66,7 +68,7 @@ func TestSlowDiskMarksMemberDownOnlyWhileTheOthersWork(t *testing.T) {
 func TestDiskThatIsSlowOnlyUnderLoadHasWorkForOneStepIn30(t *testing.T) {
 	t.Parallel()
 	const stepCount = 600
-	loop, liveStepCount := startControlLoop(t, newTestState(t, 3)), 0
+	loop, liveStepCount := startControlLoop(t, statetest.NewState(t, 3)), 0
 	loop.editHeartbeats(func(request *heartbeatRequest) {
 		if !loop.state.Members["node1"].IsDown {
 			request.Status.WriteLatency = time.Second
@@ -80,7 +82,7 @@ func TestDiskThatIsSlowOnlyUnderLoadHasWorkForOneStepIn30(t *testing.T) {
 
 func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.runSteps(60)
 	cursor := loop.state.Cursor
 	require.Greater(t, cursor, loop.state.Settings.Origin)
@@ -91,28 +93,14 @@ func TestCursorsDoNotDecreaseUnderNewLeader(t *testing.T) {
 	require.Empty(t, loop.state.Refusal)
 }
 
-func TestFrontierStepGrowsWithCluster(t *testing.T) {
-	t.Parallel()
-	for nodeCount, expectedStep := range map[int]model.Epoch{3: 1, 64: 1, 200: 4, 1000: 5} {
-		state := newTestState(t, nodeCount)
-		for range 20 {
-			previous := state.Frontier
-			state.Time = state.Time.Add(time.Second)
-			state.advanceFrontier(state.Settings.GetEpoch(state.Time) - frontierDelay)
-			require.Contains(t, []model.Epoch{previous, previous + expectedStep}, state.Frontier)
-			distance := state.Settings.GetEpoch(state.Time) - state.Frontier
-			require.True(t, distance >= 2 && distance < 2+expectedStep, "distance %d", distance)
-		}
-	}
-}
-
 func TestBacklogOnEveryShardSuspendsNoNode(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
 		for index := range request.Status.Shards {
 			shard := &request.Status.Shards[index]
-			if shard.CompleteCursor = shard.Reported.Add(-time.Minute); request.Process.Node == "node1" {
+			shard.CompleteCursor = shard.Reported.Add(-time.Minute)
+			if request.Process.Node == "node1" {
 				shard.CompleteCursor = 0
 			}
 		}
@@ -120,22 +108,22 @@ func TestBacklogOnEveryShardSuspendsNoNode(t *testing.T) {
 	}
 	for range 150 {
 		loop.runSteps(1)
-		require.NotZero(t, loop.state.countLoads()["node1"].partitionCount)
+		require.NotZero(t, countLoads(loop.state)["node1"].partitionCount)
 	}
 }
 
 func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 	t.Parallel()
-	for name, stall := range map[string]func(*NodeStatus){
-		"assembly": func(status *NodeStatus) { status.Partitions = nil },
-		"materializer": func(status *NodeStatus) {
+	for name, stall := range map[string]func(*state.NodeStatus){
+		"assembly": func(status *state.NodeStatus) { status.Partitions = nil },
+		"materializer": func(status *state.NodeStatus) {
 			for index := range status.Shards {
 				status.Shards[index].CompleteCursor = 0
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newTestState(t, 4))
+			loop := startControlLoop(t, statetest.NewState(t, 4))
 			loop.runSteps(40)
 			loop.editHeartbeat = func(request *heartbeatRequest) bool {
 				if request.Process.Node == "node1" {
@@ -144,20 +132,20 @@ func TestStalledNodeLosesPartitionsAndLeadership(t *testing.T) {
 				return true
 			}
 			loop.runSteps(30)
-			require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+			require.Zero(t, countLoads(loop.state)["node1"].partitionCount)
 			for _, group := range loop.state.Shards {
 				require.NotEqual(t, model.NodeID("node1"), group.Leader)
 			}
 			loop.editHeartbeat = nil
 			loop.runSteps(65)
-			require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
+			require.Equal(t, 64, countLoads(loop.state)["node1"].partitionCount)
 		})
 	}
 }
 
 func TestShardsKeepTheirLeadersUntilAMajorityHasDiskSpace(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	// listLeaders runs stepCount steps in which pausedNodes report IsStoringPaused.
 	listLeaders := func(stepCount int, pausedNodes ...model.NodeID) (leaders []model.NodeID) {
 		loop.editHeartbeat = func(request *heartbeatRequest) bool {
@@ -181,7 +169,7 @@ func TestShardsKeepTheirLeadersUntilAMajorityHasDiskSpace(t *testing.T) {
 
 func TestReplayCountsAsProgressWhileOtherPartitionsWait(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	loop.runSteps(40)
 	waiting := buildCurrentStatus(loop.state, "node1").Partitions
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
@@ -192,12 +180,12 @@ func TestReplayCountsAsProgressWhileOtherPartitionsWait(t *testing.T) {
 		return true
 	}
 	loop.runSteps(40)
-	require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
+	require.Equal(t, 64, countLoads(loop.state)["node1"].partitionCount)
 }
 
 func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 100))
+	loop := startControlLoop(t, statetest.NewState(t, 100))
 	loop.runSteps(40)
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
 		if request.Process.Node > "node7" {
@@ -206,7 +194,7 @@ func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
 		return true
 	}
 	loop.runSteps(30)
-	suspended := slices.DeleteFunc(loop.state.listMembers(), func(member *Member) bool {
+	suspended := slices.DeleteFunc(loop.state.ListMembers(), func(member *state.Member) bool {
 		return !loop.controller.isSuspended(member, loop.now)
 	})
 	require.Len(t, suspended, maxSuspendedCount)
@@ -214,7 +202,7 @@ func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
 
 func TestLargeClusterAllowsForRetryDelaysBeforeMarkingMembersDown(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 500))
+	loop := startControlLoop(t, statetest.NewState(t, 500))
 	loop.dropHeartbeats("node9")
 	loop.runSteps(6)
 	require.False(t, loop.state.Members["node9"].IsDown)
@@ -224,11 +212,12 @@ func TestLargeClusterAllowsForRetryDelaysBeforeMarkingMembersDown(t *testing.T) 
 
 func TestWorkIsNotMovedToOverloadedNodes(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	loop.runSteps(40)
 	expected, isOverloaded := loop.state.Partitions, true
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
-		if request.Status.IsOverloaded = isOverloaded; request.Process.Node == "node1" {
+		request.Status.IsOverloaded = isOverloaded
+		if request.Process.Node == "node1" {
 			request.Status.Partitions = nil
 		}
 		return true
@@ -237,15 +226,15 @@ func TestWorkIsNotMovedToOverloadedNodes(t *testing.T) {
 	require.Equal(t, expected, loop.state.Partitions)
 	isOverloaded = false
 	loop.runSteps(5)
-	require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+	require.Zero(t, countLoads(loop.state)["node1"].partitionCount)
 }
 
 func TestClusterWideStallMovesNothing(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	expected := loop.state.Partitions
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
-		request.Status = NodeStatus{}
+		request.Status = state.NodeStatus{}
 		return true
 	}
 	loop.runSteps(60)
@@ -254,7 +243,7 @@ func TestClusterWideStallMovesNothing(t *testing.T) {
 
 func TestRefusal(t *testing.T) {
 	t.Parallel()
-	editShards := func(edit func(*ShardProgress)) func(*heartbeatRequest) {
+	editShards := func(edit func(*state.ShardProgress)) func(*heartbeatRequest) {
 		return func(request *heartbeatRequest) {
 			for index := range request.Status.Shards {
 				edit(&request.Status.Shards[index])
@@ -265,15 +254,15 @@ func TestRefusal(t *testing.T) {
 		edit           func(*heartbeatRequest)
 		expectedReason string
 	}{
-		"assembly lag":      {func(r *heartbeatRequest) { r.Status = NodeStatus{} }, "trace assembly"},
-		"materializer lag":  {editShards(func(p *ShardProgress) { p.CompleteCursor = 0 }), "storing representatives"},
+		"assembly lag":      {func(r *heartbeatRequest) { r.Status = state.NodeStatus{} }, "trace assembly"},
+		"materializer lag":  {editShards(func(p *state.ShardProgress) { p.CompleteCursor = 0 }), "storing representatives"},
 		"full store":        {func(r *heartbeatRequest) { r.Status.IsStoreFull = true }, "byte budget"},
 		"full assembler":    {func(r *heartbeatRequest) { r.Status.IsAssemblyFull = true }, "memory budget"},
-		"incomplete shapes": {editShards(func(p *ShardProgress) { p.Cursor = 0 }), "^$"},
+		"incomplete shapes": {editShards(func(p *state.ShardProgress) { p.Cursor = 0 }), "^$"},
 		"one full disk":     {func(r *heartbeatRequest) { r.Status.IsStoreFull = r.Process.Node == "node0" }, "^$"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newTestState(t, 3))
+			loop := startControlLoop(t, statetest.NewState(t, 3))
 			loop.runSteps(40)
 			loop.editHeartbeat = func(request *heartbeatRequest) bool {
 				test.edit(request)
@@ -298,7 +287,7 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 		}
 		for index, progress := range request.Status.Shards {
 			cursor := progress.Cursor.Add(-delay)
-			request.Status.Shards[index] = ShardProgress{Shard: progress.Shard, Reported: cursor, CompleteCursor: cursor}
+			request.Status.Shards[index] = state.ShardProgress{Shard: progress.Shard, Reported: cursor, CompleteCursor: cursor}
 		}
 		return true
 	}
@@ -306,20 +295,20 @@ func (l *controlLoop) delayProgress(delay time.Duration, nodes ...model.NodeID) 
 
 func TestEverythingIsRefusedOnlyAboveTheMaximumLag(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	getRefusal := func(delay time.Duration) string {
 		loop.delayProgress(delay, "node0", "node1", "node2")
 		loop.runSteps(90)
 		return loop.state.Refusal
 	}
-	require.Empty(t, getRefusal(maxExcessLag))
-	require.Equal(t, assemblyLagReason, getRefusal(maxExcessLag+10*time.Second))
-	require.Empty(t, getRefusal(maxExcessLag))
+	require.Empty(t, getRefusal(state.MaxExcessLag))
+	require.Equal(t, assemblyLagReason, getRefusal(state.MaxExcessLag+10*time.Second))
+	require.Empty(t, getRefusal(state.MaxExcessLag))
 }
 
 func TestTakeoverDelayCausesNoRefusal(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.delayProgress(30*time.Second, "node0")
 	for range 120 {
 		loop.runSteps(1)
@@ -328,17 +317,17 @@ func TestTakeoverDelayCausesNoRefusal(t *testing.T) {
 }
 
 func BenchmarkControlStepWith1000Nodes(b *testing.B) {
-	loop := startControlLoop(b, newTestState(b, 1000))
+	loop := startControlLoop(b, statetest.NewState(b, 1000))
 	for node, member := range loop.state.Members {
 		for _, follower := range loop.state.ListFollowers(node)[:2] {
-			_, err := loop.state.openStream(member.Process, follower.Process)
+			_, err := openStream(loop.state, member.Process, follower.Process)
 			require.NoError(b, err)
 		}
 	}
 	for b.Loop() {
-		next := loop.state.clone()
+		next := loop.state.Clone()
 		loop.controller.updateState(next, loop.now)
-		encodeDelta(loop.state, next)
+		state.EncodeDelta(loop.state, next)
 	}
-	b.ReportMetric(float64(len(encodeSnapshot(loop.state))), "snapshot-bytes")
+	b.ReportMetric(float64(len(state.EncodeSnapshot(loop.state))), "snapshot-bytes")
 }

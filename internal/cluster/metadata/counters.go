@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,22 +17,18 @@ type counterRecord struct {
 	_ struct{} `cbor:",toarray"`
 	// Current belongs to the process with RunID, and Earlier to the processes before it.
 	RunID   uint64
-	Current Counters
-	Earlier Counters
+	Current state.Counters
+	Earlier state.Counters
 }
 
 // counterTable holds a record for each node that has counted anything, including removed nodes.
 type counterTable map[model.NodeID]counterRecord
 
-func (c Counters) add(other Counters) Counters {
-	return Counters{c.SpansAccepted + other.SpansAccepted, c.RequestsRefused + other.RequestsRefused}
-}
-
 // updateRecord merges the counters of a node's registered process, and reports whether any grew.
-func (t counterTable) updateRecord(process model.Process, counters Counters) bool {
+func (t counterTable) updateRecord(process model.Process, counters state.Counters) bool {
 	record := t[process.Node]
 	if record.RunID != process.RunID {
-		record = counterRecord{RunID: process.RunID, Earlier: record.Earlier.add(record.Current)}
+		record = counterRecord{RunID: process.RunID, Earlier: record.Earlier.Add(record.Current)}
 	}
 	if counters.SpansAccepted <= record.Current.SpansAccepted &&
 		counters.RequestsRefused <= record.Current.RequestsRefused {
@@ -43,16 +40,16 @@ func (t counterTable) updateRecord(process model.Process, counters Counters) boo
 	return true
 }
 
-func (t counterTable) getTotal() Counters {
-	var total Counters
+func (t counterTable) getTotal() state.Counters {
+	var total state.Counters
 	for _, record := range t {
-		total = total.add(record.Current).add(record.Earlier)
+		total = total.Add(record.Current).Add(record.Earlier)
 	}
 	return total
 }
 
 // recordCounters includes the counters of a registered process in the next proposal. The caller holds l.mutex.
-func (l *leader) recordCounters(process model.Process, counters Counters) {
+func (l *leader) recordCounters(process model.Process, counters state.Counters) {
 	if l.counters.updateRecord(process, counters) {
 		l.changedCounters[process.Node] = l.counters[process.Node]
 	}
@@ -79,15 +76,15 @@ func (l *leader) handleCounters(ctx context.Context, request *countersRequest) (
 
 // GetCounters returns the current cluster-wide ingest totals, which never decrease. They omit only what a failed
 // process counted after its last heartbeat and after the last call.
-func (s *Service) GetCounters(ctx context.Context) (Counters, error) {
-	state, request := s.GetState(), &countersRequest{}
-	liveMembers := slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
+func (s *Service) GetCounters(ctx context.Context) (state.Counters, error) {
+	current, request := s.GetState(), &countersRequest{}
+	liveMembers := slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool { return member.IsDown })
 	for _, ping := range s.pingMembers(ctx, liveMembers, counterPollTimeout) {
 		request.Polled = append(request.Polled, polledCounters{Process: ping.Process, Counters: ping.Counters})
 	}
 	response, err := callLeader(ctx, s, countersMethod, request)
 	if err != nil {
-		return Counters{}, err
+		return state.Counters{}, err
 	}
 	return response.Records.getTotal(), nil
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -23,7 +23,7 @@ import (
 // known to two founders, and a creator with an emptied disk cannot create another.
 
 // creationTimeout covers the nested calls of createMethod: prepareCreationMethod and identifyMethod.
-const creationTimeout = 4 * peerCallTimeout
+const creationTimeout = 4 * state.PeerCallTimeout
 
 // ErrClusterExists is the error of CreateCluster if a seed has or reaches a cluster.
 var ErrClusterExists = errors.New("a cluster exists already")
@@ -33,7 +33,7 @@ var (
 		Name: "metadata.Create", IsAnonymous: true, IsDiscovery: true, ExtraHoldTime: creationTimeout,
 	}
 	prepareCreationMethod = transport.Method[transport.Empty, preparation]{
-		Name: "metadata.PrepareCreation", IsAnonymous: true, IsDiscovery: true, ExtraHoldTime: peerCallTimeout,
+		Name: "metadata.PrepareCreation", IsAnonymous: true, IsDiscovery: true, ExtraHoldTime: state.PeerCallTimeout,
 	}
 )
 
@@ -46,7 +46,7 @@ type creationResponse struct {
 
 // preparation is a node's view of its seeds.
 type preparation struct {
-	Self Member
+	Self state.Member
 	// ClusterNode is a node that belongs to a cluster. If it is empty, Creator is the process at the first seed.
 	ClusterNode model.NodeID `cbor:",omitempty"`
 	Creator     model.Process
@@ -87,7 +87,7 @@ func (s *Service) prepareCreation(ctx context.Context, _ *transport.Empty) (*pre
 	responses, failures := make([]*discoverResponse, len(s.config.Seeds)), errgroup.Group{}
 	for index, seed := range s.config.Seeds {
 		failures.Go(func() (err error) {
-			responses[index], err = identifyMethod.CallWithTimeout(ctx, peerCallTimeout, s.config.Transport,
+			responses[index], err = identifyMethod.CallWithTimeout(ctx, state.PeerCallTimeout, s.config.Transport,
 				transport.Peer{Address: seed}, &discoverRequest{})
 			return err
 		})
@@ -117,7 +117,7 @@ func (s *Service) handleCreate(ctx context.Context, _ *transport.Empty) (*creati
 	founders, failures := make([]*preparation, len(addresses)), errgroup.Group{}
 	for index, address := range addresses {
 		failures.Go(func() (err error) {
-			founders[index], err = prepareCreationMethod.CallWithTimeout(ctx, creationTimeout-peerCallTimeout,
+			founders[index], err = prepareCreationMethod.CallWithTimeout(ctx, creationTimeout-state.PeerCallTimeout,
 				s.config.Transport, transport.Peer{Address: address}, &transport.Empty{})
 			return err
 		})
@@ -146,13 +146,13 @@ func (s *Service) handleCreate(ctx context.Context, _ *transport.Empty) (*creati
 
 // buildFirstRecord returns the record of a new cluster, or the reason for which founders cannot form one.
 func (s *Service) buildFirstRecord(founders []*preparation) (*clusterRecord, error) {
-	if len(founders) < groupSize {
+	if len(founders) < state.GroupSize {
 		return nil, fmt.Errorf("node %q has %d seeds, but a new cluster needs %d",
-			s.config.Self.Process.Node, len(founders), groupSize)
+			s.config.Self.Process.Node, len(founders), state.GroupSize)
 	}
 	configuration, err := s.config.buildConfiguration()
 	if err == nil {
-		err = checkNewWindow(configuration.Settings.Window)
+		err = state.CheckNewWindow(configuration.Settings.Window)
 	}
 	if err != nil {
 		return nil, err
@@ -170,31 +170,19 @@ func (s *Service) buildFirstRecord(founders []*preparation) (*clusterRecord, err
 		}
 		limits.Retention = max(limits.Retention, founder.Self.Options.Limits.Retention)
 		record.Members = append(record.Members, &founder.Self)
-		group.addFounder(&founder.Self)
+		group.AddFounder(&founder.Self)
 		group.Desired = append(group.Desired, node)
 	}
-	group.Voters = sortNodes(group.Desired)
+	group.Voters = state.SortNodes(group.Desired)
 	record.Configuration.Identity[0].SelectFormat(record.Configuration.FormatVersion)
 	return record, nil
 }
 
 // buildConfiguration returns the configuration of a cluster that this node would create.
-func (c *Config) buildConfiguration() (configuration, error) {
-	nodeCount := max(c.ExpectedNodeCount, len(c.Seeds))
-	settings, err := resolveSettings(c.Settings, nodeCount)
-	if err != nil {
-		return configuration{}, err
-	}
+func (c *Config) buildConfiguration() (state.Configuration, error) {
 	rules := &model.IdentityRules{TagKeys: c.TagKeys, NameRules: c.NameRules, DurationThresholds: c.DurationThresholds}
 	if c.MaxSiblingCount != nil {
 		rules.MaxSiblingCount = *c.MaxSiblingCount
 	}
-	if rules.TagKeys == nil {
-		rules.TagKeys = model.GetDefaultTagKeys()
-	}
-	limits, err := mergeLimits(getDefaultLimits(), c.Limits)
-	return configuration{
-		ClusterID: rand.Uint64() | 1, Settings: settings, Limits: limits,
-		Identity: model.IdentityHistory{rules}, ExpectedNodeCount: nodeCount, FormatVersion: model.LatestFormatVersion,
-	}, err
+	return state.NewConfiguration(c.Settings, c.Limits, rules, max(c.ExpectedNodeCount, len(c.Seeds)))
 }

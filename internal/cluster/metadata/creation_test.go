@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -178,8 +180,8 @@ func TestEmptiedFoundersWithTheIDsOfTwoMovedOnesCreateNoCluster(t *testing.T) {
 
 // removeFounders removes and empties the first three of c.nodes, and returns them.
 func (c *testCluster) removeFounders() []*testNode {
-	founders := c.nodes[:groupSize]
-	c.removeNodes(c.nodes[groupSize], founders...)
+	founders := c.nodes[:state.GroupSize]
+	c.removeNodes(c.nodes[state.GroupSize], founders...)
 	for _, founder := range founders {
 		founder.wipeDisk()
 	}
@@ -236,14 +238,14 @@ func TestAddressesOfRemovedFoundersCanHoldASeparateCluster(t *testing.T) {
 func TestSecondClusterThatFormatVersion5HasStoppedStaysStopped(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		node, first := nodes[0], newClusterRecord(newTestState(t, 3))
+		node, first := nodes[0], newClusterRecord(statetest.NewState(t, 3))
 		require.NoError(c, node.getDirectory().checkSecondClusterStop(node.getRecord()))
-		data := encodeFile(model.FormatVersion5, map[string]any{
+		data := state.EncodeFile(model.FormatVersion5, map[string]any{
 			"InstanceID": 7, "Record": first, "SecondClusterID": node.GetState().ClusterID,
 		})
 		require.NoError(c, host.WriteFile(node.config.Host.Disk, "/data/stopped", data))
 		_, err := New(node.config)
-		require.ErrorIs(c, err, ErrRemoved)
+		require.ErrorIs(c, err, state.ErrRemoved)
 		require.ErrorContains(c, err, "second cluster")
 		removal, _ := errors.AsType[*RemovalError](err)
 		require.EqualValues(c, 7, removal.Cluster.ID)

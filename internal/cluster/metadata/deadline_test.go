@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/state/statetest"
 )
 
 func TestNewClusterRefusesAWindowThatLeavesNoTimeBeforeTheDeadline(t *testing.T) {
@@ -20,7 +22,7 @@ func TestNewClusterRefusesAWindowThatLeavesNoTimeBeforeTheDeadline(t *testing.T)
 
 func TestLongWindowLowersTheLagAtWhichSpansAreRefused(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 3)
+	state := statetest.NewState(t, 3)
 	state.Settings.Window = time.Minute
 	loop := startControlLoop(t, state)
 	getRefusal := func(delay time.Duration) string {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,7 +17,7 @@ func TestDeliveriesOfARepeatedReportAreCountedOnce(t *testing.T) {
 	for _, endTime := range []model.Time{7, 8, 8, 9, 8} {
 		deliveries := quota.Deliveries{"batch": {SpanCount: 100, FirstArrival: endTime}}
 		report := &quota.Report{EndTime: endTime, Deliveries: deliveries}
-		c.recordHeartbeat(&heartbeatRequest{Status: NodeStatus{Usage: report}}, 0)
+		c.recordHeartbeat(&heartbeatRequest{Status: state.NodeStatus{Usage: report}}, 0)
 	}
 	require.Equal(t, quota.Deliveries{"batch": {SpanCount: 200, FirstArrival: 8}}, c.deliveries)
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -12,18 +14,18 @@ func TestClusterIsCatchingUpUntilEveryNodeIsCurrent(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		node  model.NodeID
-		delay func(*NodeStatus)
+		delay func(*state.NodeStatus)
 	}{
-		"replay":      {"node1", func(status *NodeStatus) { status.Partitions = nil }},
-		"storing":     {"node1", func(status *NodeStatus) { status.Shards = nil }},
-		"rebalancing": {"node3", func(status *NodeStatus) { status.Partitions = nil }},
+		"replay":      {"node1", func(status *state.NodeStatus) { status.Partitions = nil }},
+		"storing":     {"node1", func(status *state.NodeStatus) { status.Shards = nil }},
+		"rebalancing": {"node3", func(status *state.NodeStatus) { status.Partitions = nil }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newTestState(t, 3))
+			loop := startControlLoop(t, statetest.NewState(t, 3))
 			loop.runSteps(60)
 			require.False(t, loop.controller.isCatchingUp(loop.state, loop.now))
 			if loop.state.Members[testCase.node] == nil {
-				loop.requireOperation(operation{Register: newRegistration(*newTestMember(3), 0)})
+				loop.requireOperation(operation{Register: newRegistration(*statetest.NewMember(3), 0)})
 				require.True(t, loop.controller.describeCluster(loop.state, loop.now).IsCatchingUp)
 			}
 			loop.editHeartbeat = func(request *heartbeatRequest) bool {
@@ -43,29 +45,29 @@ func TestClusterIsCatchingUpUntilEveryNodeIsCurrent(t *testing.T) {
 
 func TestStalledStageIsNamed(t *testing.T) {
 	t.Parallel()
-	for name, stall := range map[string]func(status, before *NodeStatus){
-		"^assembly of partition": func(status, before *NodeStatus) {
+	for name, stall := range map[string]func(status, before *state.NodeStatus){
+		"^assembly of partition": func(status, before *state.NodeStatus) {
 			status.Partitions, status.Shards = before.Partitions, before.Shards
 		},
-		"^reporting the decisions of partition": func(status, before *NodeStatus) {
+		"^reporting the decisions of partition": func(status, before *state.NodeStatus) {
 			for index := range status.Partitions {
 				status.Partitions[index].Reported = before.Partitions[0].Reported
 			}
 			status.Shards = before.Shards
 		},
-		"^storing representatives in shard": func(status, _ *NodeStatus) {
+		"^storing representatives in shard": func(status, _ *state.NodeStatus) {
 			for index := range status.Shards {
 				status.Shards[index].CompleteCursor, status.Shards[index].Cursor = 0, 0
 			}
 		},
-		"^storing linked, large and incomplete traces in shard": func(status, _ *NodeStatus) {
+		"^storing linked, large and incomplete traces in shard": func(status, _ *state.NodeStatus) {
 			for index := range status.Shards {
 				status.Shards[index].Cursor = 0
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newTestState(t, 3))
+			loop := startControlLoop(t, statetest.NewState(t, 3))
 			loop.runSteps(60)
 			require.Zero(t, loop.controller.describeCluster(loop.state, loop.now).SlowestStage.StallDuration)
 			before := loop.state

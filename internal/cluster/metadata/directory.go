@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -46,14 +47,14 @@ func readStoredValue[Value any](d directory, name string) (*Value, error) {
 		return nil, fmt.Errorf("read %s: %w", d.getPath(name), err)
 	}
 	value := new(Value)
-	if err := decodeFile(data, value); err != nil {
+	if err := state.DecodeFile(data, value); err != nil {
 		return nil, fmt.Errorf("read %s: %w: %w", d.getPath(name), errDamagedFile, err)
 	}
 	return value, nil
 }
 
 func (d directory) writeValue(name string, version model.FormatVersion, value any) error {
-	if err := host.WriteFile(d.disk, d.getPath(name), encodeFile(version, value)); err != nil {
+	if err := host.WriteFile(d.disk, d.getPath(name), state.EncodeFile(version, value)); err != nil {
 		return fmt.Errorf("write %s: %w", d.getPath(name), err)
 	}
 	return nil
@@ -87,7 +88,7 @@ func (d directory) readLocation(record *storedRecord, node model.NodeID) (stored
 	return location{
 		IncarnationID: cmp.Or(record.IncarnationID, record.Configuration.ClusterID),
 		Address:       record.buildState().GetAddress(node),
-		Peers:         listAddresses(record.Members),
+		Peers:         state.ListAddresses(record.Members),
 		MayBeUnlisted: !isFirstRelease,
 	}, true, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -55,7 +56,7 @@ func (s *Service) handleDiscover(_ context.Context, request *discoverRequest) (*
 }
 
 func (s *Service) listFounderAddresses() []string {
-	return s.config.Seeds[:min(groupSize, len(s.config.Seeds))]
+	return s.config.Seeds[:min(state.GroupSize, len(s.config.Seeds))]
 }
 
 // listFounderResponses returns those of responses that are from the first three seeds.
@@ -68,17 +69,18 @@ func (s *Service) listFounderResponses(responses []*discoverResponse) []*discove
 // listDiscoveryAddresses returns the founders, the known metadata nodes, the witnesses, a few others and extraAddress,
 // unless that is nil. The leader also asks a few members that are down, which thereby learn its address.
 func (s *Service) listDiscoveryAddresses(record *clusterRecord, extraAddress *string) []string {
-	addresses := slices.Concat(s.listFounderAddresses(), listAddresses(record.Members))
-	addresses = append(addresses, listAddresses(s.locateMembers(record.buildState()).listMembers())...)
+	addresses := slices.Concat(s.listFounderAddresses(), state.ListAddresses(record.Members))
+	addresses = append(addresses, state.ListAddresses(s.locateMembers(record.buildState()).ListMembers())...)
 	// Without a record, the node cannot tell whether its replica is a copy that lists the original's addresses.
 	if record.Configuration.ClusterID != 0 {
-		addresses = append(addresses, listAddresses(s.listUncheckedMembers(record))...)
+		addresses = append(addresses, state.ListAddresses(s.listUncheckedMembers(record))...)
 	}
-	members := s.locateMembers(s.GetState()).listMembers()
-	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], listAddresses(members))
+	members := s.locateMembers(s.GetState()).ListMembers()
+	others := slices.Concat(s.config.Seeds[len(s.listFounderAddresses()):], state.ListAddresses(members))
 	addresses = append(addresses, sampleAddresses(others)...)
 	if s.leader.Load() != nil {
-		addresses = append(addresses, sampleAddresses(listAddresses(slices.DeleteFunc(members, (*Member).isLive)))...)
+		addresses = append(addresses,
+			sampleAddresses(state.ListAddresses(slices.DeleteFunc(members, (*state.Member).IsLive)))...)
 	}
 	if extraAddress != nil {
 		addresses = append(addresses, *extraAddress)
@@ -99,7 +101,7 @@ func (s *Service) buildDiscoverRequest(record *clusterRecord) *discoverRequest {
 func (s *Service) runDiscoveryRound(ctx context.Context) []*discoverResponse {
 	record := s.getRecord()
 	request := s.buildDiscoverRequest(record)
-	return callEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), peerCallTimeout,
+	return callEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), state.PeerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {
@@ -154,5 +156,5 @@ func (s *Service) listLeaderAddresses() []string {
 	if record := s.record.Load(); record != nil && (state.Version == 0 || record.Version > state.Version) {
 		state = record.buildState()
 	}
-	return s.locateMembers(state).listGroupAddresses(&state.MetadataGroup)
+	return s.locateMembers(state).ListGroupAddresses(&state.MetadataGroup)
 }

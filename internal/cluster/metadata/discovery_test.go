@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
@@ -61,11 +62,11 @@ func TestEmptyDiskRejoinsAfterAllItsSeedsWereRemoved(t *testing.T) {
 func (c *testCluster) backUpFounders() (rollBackFounders func()) {
 	time.Sleep(10 * time.Second)
 	var snapshots []simhost.Snapshot
-	for _, founder := range c.nodes[:groupSize] {
+	for _, founder := range c.nodes[:state.GroupSize] {
 		snapshots = append(snapshots, founder.server.TakeSnapshot())
 	}
 	return func() {
-		c.crashNodes(c.nodes[:groupSize]...)
+		c.crashNodes(c.nodes[:state.GroupSize]...)
 		for index, snapshot := range snapshots {
 			c.nodes[index].server.RestoreSnapshot(snapshot)
 		}
@@ -74,7 +75,7 @@ func (c *testCluster) backUpFounders() (rollBackFounders func()) {
 
 // moveMetadataGroup moves the metadata group from the founders to the next three nodes.
 func (c *testCluster) moveMetadataGroup() {
-	for _, founder := range c.nodes[:groupSize] {
+	for _, founder := range c.nodes[:state.GroupSize] {
 		require.NoError(c, founder.SetDraining(c.newContext(), founder.getID(), true))
 	}
 	for _, node := range c.nodes {
@@ -225,11 +226,11 @@ func TestDamagedRecordIsCopiedAndNeverCreatesACluster(t *testing.T) {
 }
 
 func TestClusterStartsWithoutAFounderThatFailsDuringCreation(t *testing.T) {
-	for failedIndex := range groupSize {
+	for failedIndex := range state.GroupSize {
 		for delay := time.Duration(0); delay < time.Second; delay = 2*delay + time.Millisecond {
 			t.Run(fmt.Sprint("node", failedIndex, " after ", delay), func(t *testing.T) {
 				t.Parallel()
-				runClusterTest(t, groupSize, func(c *testCluster) {
+				runClusterTest(t, state.GroupSize, func(c *testCluster) {
 					failed := c.nodes[failedIndex]
 					survivors := slices.Delete(slices.Clone(c.nodes), failedIndex, failedIndex+1)
 					for _, node := range c.nodes {
@@ -242,8 +243,8 @@ func TestClusterStartsWithoutAFounderThatFailsDuringCreation(t *testing.T) {
 					time.Sleep(delay)
 					c.crashNodes(failed)
 					c.waitUntil("every group has a leader among the survivors", func() bool {
-						state := survivors[0].GetState()
-						return state.Version > 0 && !slices.ContainsFunc(state.Shards, func(shard Group) bool {
+						current := survivors[0].GetState()
+						return current.Version > 0 && !slices.ContainsFunc(current.Shards, func(shard state.Group) bool {
 							return shard.Leader == "" || shard.Leader == failed.getID()
 						})
 					})

@@ -3,6 +3,7 @@ package metadata
 import (
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -17,45 +18,33 @@ const (
 // resume storing at different times.
 const spaceRecoveryDelay = 20 * time.Second
 
-func (c *controller) markFillingDisks(state *State) {
+func (c *controller) markFillingDisks(state *state.State) {
 	for id, node := range c.nodes {
 		member, percent := state.Members[id], node.status.DiskUsagePercent
 		isFilling := percent >= diskHighWatermarkPercent || member.IsDiskFilling && percent > diskLowWatermarkPercent
 		if node.hasReported && isFilling != member.IsDiskFilling {
-			state.editMember(id).IsDiskFilling = isFilling
+			state.EditMember(id).IsDiskFilling = isFilling
 		}
 	}
 }
 
-// compareDiskSpace orders the members with filling disks last, so that they keep their space for their own clients.
-func compareDiskSpace(a, b *Member) int {
-	switch {
-	case a.IsDiskFilling == b.IsDiskFilling:
-		return 0
-	case a.IsDiskFilling:
-		return 1
-	default:
-		return -1
-	}
-}
-
 // isStoreFull reports whether a majority of the replicas of group has no room. A shard works without a minority.
-func (c *controller) isStoreFull(group Group) bool {
-	return c.hasMajority(group, func(status *NodeStatus) bool { return status.IsStoreFull })
+func (c *controller) isStoreFull(group state.Group) bool {
+	return c.hasMajority(group, func(status *state.NodeStatus) bool { return status.IsStoreFull })
 }
 
 // observeSpaceShortage reports whether a majority of the replicas of shard has had NodeStatus.IsStoringPaused within
 // spaceRecoveryDelay.
-func (c *controller) observeSpaceShortage(state *State, shard model.Shard, now time.Duration) bool {
+func (c *controller) observeSpaceShortage(current *state.State, shard model.Shard, now time.Duration) bool {
 	observed := c.observeShard(shard)
-	if c.hasMajority(state.Shards[shard], func(status *NodeStatus) bool { return status.IsStoringPaused }) {
+	if c.hasMajority(current.Shards[shard], func(status *state.NodeStatus) bool { return status.IsStoringPaused }) {
 		observed.keepsLeaderUntil = now + spaceRecoveryDelay
 	}
 	return now < observed.keepsLeaderUntil
 }
 
 // hasMajority reports whether the status of a majority of group.Voters satisfies isMatch.
-func (c *controller) hasMajority(group Group, isMatch func(*NodeStatus) bool) bool {
+func (c *controller) hasMajority(group state.Group, isMatch func(*state.NodeStatus) bool) bool {
 	matchCount := 0
 	for _, id := range group.Voters {
 		if node := c.nodes[id]; node != nil && isMatch(&node.status) {

@@ -5,16 +5,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 func TestWriterAvoidsFollowerWithFillingDisk(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	follower := loop.state.ListFollowers("node0")[0].Process
 	isFirstChoice := func(followerPercent, otherPercent int) bool {
 		loop.editHeartbeat = func(request *heartbeatRequest) bool {
-			if request.Status.DiskUsagePercent = otherPercent; request.Process == follower {
+			request.Status.DiskUsagePercent = otherPercent
+			if request.Process == follower {
 				request.Status.DiskUsagePercent = followerPercent
 			}
 			return true
@@ -32,7 +34,7 @@ func TestWriterAvoidsFollowerWithFillingDisk(t *testing.T) {
 func TestStreamCopyAvoidsFillingDisks(t *testing.T) {
 	t.Parallel()
 	for _, spare := range []model.NodeID{"node2", "node3", "node4"} {
-		loop := startControlLoop(t, newTestState(t, 5))
+		loop := startControlLoop(t, statetest.NewState(t, 5))
 		id := loop.addSealedStream("node0", "node1")
 		loop.editHeartbeat = func(request *heartbeatRequest) bool {
 			if request.Process.Node != spare {

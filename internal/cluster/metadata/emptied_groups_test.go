@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -46,10 +47,10 @@ func (c *testCluster) startShardHolders() (holders []*testNode, ids []model.Node
 	leader, _ := c.findLeader()
 	ids = []model.NodeID{"node3", "node4", "node5"}
 	c.waitUntil("the first shard has moved", func() bool {
-		state := leader.machine.getState().clone()
-		state.Version++
-		state.Shards[0].Desired, state.Shards[1].Desired = ids, state.MetadataGroup.Voters
-		_ = leader.proposeEntry(c.newContext(), &entry{Delta: encodeDelta(leader.machine.getState(), state)})
+		current := leader.machine.getState().Clone()
+		current.Version++
+		current.Shards[0].Desired, current.Shards[1].Desired = ids, current.MetadataGroup.Voters
+		_ = leader.proposeEntry(c.newContext(), &entry{Delta: state.EncodeDelta(leader.machine.getState(), current)})
 		time.Sleep(time.Minute)
 		return slices.Equal(leader.GetState().Shards[0].Voters, ids)
 	})

@@ -6,23 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
-
-// Fault is the reason for which a member that sends heartbeats cannot work. The values are part of the format.
-type Fault string
-
-// The faults.
-const (
-	FaultUnreachable        Fault = "unreachable"
-	FaultCrashLoop          Fault = "crash_loop"
-	FaultFlapping           Fault = "flapping"
-	FaultSlowDisk           Fault = "slow_disk"
-	FaultInvalidCertificate Fault = "invalid_certificate"
-)
-
-// Eviction keeps a member down although it sends heartbeats, also across its restarts and leader changes.
-type Eviction struct{ Fault Fault }
 
 const (
 	// A member counts as faulty for a probation after its fault was last seen. The probation doubles with each fault
@@ -36,22 +22,14 @@ const (
 	recurrenceInterval = time.Minute
 )
 
-// GetEvictionFault returns the fault for which node is evicted, or "".
-func (s *State) GetEvictionFault(node model.NodeID) Fault {
-	if eviction := s.Evictions[node]; eviction != nil {
-		return eviction.Fault
-	}
-	return ""
-}
-
 // faultHistory describes the last fault of a node.
 type faultHistory struct {
-	last      Fault
+	last      state.Fault
 	seenAt    time.Duration
 	probation time.Duration
 }
 
-func (h *faultHistory) recordFault(fault Fault, now time.Duration) {
+func (h *faultHistory) recordFault(fault state.Fault, now time.Duration) {
 	if h.last == "" || now-h.seenAt > faultMemoryDuration {
 		h.probation = minProbation
 	} else if h.getFault(now) == "" {
@@ -61,7 +39,7 @@ func (h *faultHistory) recordFault(fault Fault, now time.Duration) {
 }
 
 // getFault returns "" after the probation.
-func (h *faultHistory) getFault(now time.Duration) Fault {
+func (h *faultHistory) getFault(now time.Duration) state.Fault {
 	if now-h.seenAt < h.probation {
 		return h.last
 	}
@@ -81,28 +59,28 @@ func (n *observedNode) countCrashes(now time.Duration) int {
 }
 
 // detectFaults updates the fault history of every member.
-func (c *controller) detectFaults(state *State, now time.Duration) {
-	reportCounts, medians := c.countUnreachableReports(state), c.getMedianLatencies(now)
-	isOverloaded, areSeveralSilent := c.isMajorityOverloaded(state, ""), c.getDownTimeout(now) > downTimeout
+func (c *controller) detectFaults(current *state.State, now time.Duration) {
+	reportCounts, medians := c.countUnreachableReports(current), c.getMedianLatencies(now)
+	isOverloaded, areSeveralSilent := c.isMajorityOverloaded(current, ""), c.getDownTimeout(now) > state.DownTimeout
 	for id, node := range c.nodes {
-		evictedFor, isReported := state.GetEvictionFault(id), reportCounts[id] >= minReporterCount
+		evictedFor, isReported := current.GetEvictionFault(id), reportCounts[id] >= minReporterCount
 		isUnreachable := node.reachability.checkUnreachable(isReported && !isOverloaded, node.lastSeenAt)
-		hasSlowDisk := node.checkSlowDisk(state, medians, now)
-		var fault Fault
+		hasSlowDisk := node.checkSlowDisk(current, medians, now)
+		var fault state.Fault
 		switch {
 		case node.crashCount >= recurrenceCount && now-node.startedAt < minProbation:
-			fault = FaultCrashLoop
+			fault = state.FaultCrashLoop
 		case now-node.lastSeenAt > recurrenceInterval:
 		case !c.isReporting(node, now), evictedFor != "" && node.faults.last == "":
 			fault = evictedFor
 		case node.status.HasInvalidCertificate:
-			fault = FaultInvalidCertificate
-		case isUnreachable, isReported && evictedFor == FaultUnreachable:
-			fault = FaultUnreachable
-		case node.resumptionCount >= recurrenceCount && now-node.resumedAt < downTimeout && !areSeveralSilent:
-			fault = FaultFlapping
+			fault = state.FaultInvalidCertificate
+		case isUnreachable, isReported && evictedFor == state.FaultUnreachable:
+			fault = state.FaultUnreachable
+		case node.resumptionCount >= recurrenceCount && now-node.resumedAt < state.DownTimeout && !areSeveralSilent:
+			fault = state.FaultFlapping
 		case hasSlowDisk:
-			fault = FaultSlowDisk
+			fault = state.FaultSlowDisk
 		}
 		if fault != "" {
 			node.faults.recordFault(fault, now)
@@ -112,18 +90,20 @@ func (c *controller) detectFaults(state *State, now time.Duration) {
 
 // isReporting reports whether node.status is current.
 func (c *controller) isReporting(node *observedNode, now time.Duration) bool {
-	return node.hasReported && !node.isStopped && now-node.lastSeenAt <= downTimeout+c.searchTime
+	return node.hasReported && !node.isStopped && now-node.lastSeenAt <= state.DownTimeout+c.searchTime
 }
 
 // updateEvictions sets state.Evictions. hasFailed holds the members that are down even without an eviction.
-func (c *controller) updateEvictions(state *State, hasFailed map[model.NodeID]bool, now time.Duration) {
-	c.detectFaults(state, now)
-	evicted := c.selectEvictions(state, hasFailed, now)
-	maps.DeleteFunc(state.Evictions, func(id model.NodeID, _ *Eviction) bool { return !slices.Contains(evicted, id) })
+func (c *controller) updateEvictions(current *state.State, hasFailed map[model.NodeID]bool, now time.Duration) {
+	c.detectFaults(current, now)
+	evicted := c.selectEvictions(current, hasFailed, now)
+	maps.DeleteFunc(current.Evictions, func(id model.NodeID, _ *state.Eviction) bool {
+		return !slices.Contains(evicted, id)
+	})
 	for _, id := range evicted {
-		if fault := c.nodes[id].faults.last; fault != state.GetEvictionFault(id) {
+		if fault := c.nodes[id].faults.last; fault != current.GetEvictionFault(id) {
 			c.logger.Warn("evicting a member that cannot work", "member", id, "fault", fault)
-			state.Evictions[id] = &Eviction{Fault: fault}
+			current.Evictions[id] = &state.Eviction{Fault: fault}
 			c.endSuspensions()
 		}
 	}
@@ -131,12 +111,12 @@ func (c *controller) updateEvictions(state *State, hasFailed map[model.NodeID]bo
 
 // selectEvictions returns the faulty members that the cluster can do without.
 func (c *controller) selectEvictions(
-	state *State, hasFailed map[model.NodeID]bool, now time.Duration,
+	current *state.State, hasFailed map[model.NodeID]bool, now time.Duration,
 ) (evicted []model.NodeID) {
 	var faulty []model.NodeID
-	healthyCount, availableCount := 0, len(state.Members)-len(hasFailed)
+	healthyCount, availableCount := 0, len(current.Members)-len(hasFailed)
 	for id, node := range c.nodes {
-		isFaulty, isEvicted, faultAge := node.faults.getFault(now) != "", state.Evictions[id] != nil, now-node.faults.seenAt
+		isFaulty, isEvicted, faultAge := node.faults.getFault(now) != "", current.Evictions[id] != nil, now-node.faults.seenAt
 		// A probation only extends an eviction.
 		if isFaulty && (faultAge == 0 || isEvicted) {
 			faulty = append(faulty, id)
@@ -147,24 +127,24 @@ func (c *controller) selectEvictions(
 			healthyCount++
 		}
 	}
-	memberCount := state.countRelevantMembers()
+	memberCount := countRelevantMembers(current)
 	if len(faulty) == 0 || 2*healthyCount <= memberCount {
 		return nil
 	}
 	// A current fault precedes a probation, and an evicted member precedes the others.
 	slices.SortFunc(faulty, func(a, b model.NodeID) int {
 		return cmp.Or(cmp.Compare(c.nodes[b].faults.seenAt, c.nodes[a].faults.seenAt),
-			cmp.Compare(state.GetEvictionFault(b), state.GetEvictionFault(a)), cmp.Compare(a, b))
+			cmp.Compare(current.GetEvictionFault(b), current.GetEvictionFault(a)), cmp.Compare(a, b))
 	})
-	domains := state.findFailureDomains()
+	domains := current.FindFailureDomains()
 	for _, id := range faulty {
 		remainingCount := availableCount
 		if !hasFailed[id] {
 			remainingCount--
 		}
-		isNeeded := 2*remainingCount <= memberCount || c.nodes[id].faults.last == FaultSlowDisk &&
-			needsSlowDisk(memberCount, remainingCount+len(domains.selectColocated(evicted, id)))
-		if !isNeeded && domains.countFaults(append(evicted, id)) <= getMaxSuspendedCount(state) {
+		isNeeded := 2*remainingCount <= memberCount || c.nodes[id].faults.last == state.FaultSlowDisk &&
+			needsSlowDisk(memberCount, remainingCount+len(domains.SelectColocated(evicted, id)))
+		if !isNeeded && domains.CountFaults(append(evicted, id)) <= getMaxSuspendedCount(current) {
 			evicted, availableCount = append(evicted, id), remainingCount
 		}
 	}
@@ -173,15 +153,15 @@ func (c *controller) selectEvictions(
 
 // countRelevantMembers omits the members that have failed and vote in no Raft group, so that those which are never
 // removed do not use up the tolerance for faults.
-func (s *State) countRelevantMembers() (count int) {
+func countRelevantMembers(state *state.State) (count int) {
 	isVoter := map[model.NodeID]bool{}
-	for _, group := range s.iterateGroups {
+	for _, group := range state.IterateGroups {
 		for _, node := range group.Voters {
 			isVoter[node] = true
 		}
 	}
-	for node, member := range s.Members {
-		if !member.IsDown || s.Evictions[node] != nil || isVoter[node] {
+	for node, member := range state.Members {
+		if !member.IsDown || state.Evictions[node] != nil || isVoter[node] {
 			count++
 		}
 	}
@@ -189,6 +169,6 @@ func (s *State) countRelevantMembers() (count int) {
 }
 
 // isFaulty is also true for a member that cannot be evicted.
-func (c *controller) isFaulty(member *Member, now time.Duration) bool {
+func (c *controller) isFaulty(member *state.Member, now time.Duration) bool {
 	return c.nodes[member.Process.Node].faults.getFault(now) != ""
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -32,26 +34,26 @@ func (l *controlLoop) registerNextProcess(node model.NodeID) {
 func (l *controlLoop) requireAllLive(stepCount int) {
 	for range stepCount {
 		l.runSteps(1)
-		require.Empty(l, slices.DeleteFunc(l.state.listMembers(), (*Member).isLive))
+		require.Empty(l, slices.DeleteFunc(l.state.ListMembers(), (*state.Member).IsLive))
 	}
 }
 
 func TestCrashLoopKeepsMemberDownUntilAProcessSurvives(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	for crashCount := range 20 {
 		loop.registerNextProcess("node4")
 		require.Equal(t, crashCount >= 3, loop.state.Members["node4"].IsDown)
 		loop.runSteps(2)
 	}
-	require.True(t, loop.state.countLoads()["node4"].isEmpty())
+	require.True(t, countLoads(loop.state)["node4"].isEmpty())
 	loop.runSteps(15)
-	require.NotZero(t, loop.state.countLoads()["node4"].partitionCount)
+	require.NotZero(t, countLoads(loop.state)["node4"].partitionCount)
 }
 
 func TestGracefulRestartsAreNoCrashLoop(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	for range 5 {
 		loop.editHeartbeats(func(r *heartbeatRequest) { r.IsStopping, r.Status.Usage = true, &quota.Report{} }, "node2")
 		loop.runSteps(1)
@@ -63,7 +65,7 @@ func TestGracefulRestartsAreNoCrashLoop(t *testing.T) {
 
 func TestSlowReadsEvictOnlyOnceDecisionsAreBehind(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	slowReads := func(r *heartbeatRequest) { r.Status.ReadLatency = 250 * time.Millisecond }
 	loop.editHeartbeats(slowReads, "node1")
 	loop.requireAllLive(60)
@@ -92,21 +94,21 @@ func (l *controlLoop) delaySealing(delay time.Duration) {
 
 func TestSlowReadsEvictOnceSealingIsBehind(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.ReadLatency = 200 * time.Millisecond }, "node1")
 	loop.delaySealing(20 * time.Second)
 	loop.requireAllLive(120)
 	loop.delaySealing(time.Hour)
 	loop.runSteps(25)
 	require.False(t, loop.state.IsBehind())
-	require.Equal(t, FaultSlowDisk, loop.controller.describeCluster(loop.state, loop.now).Nodes[1].Fault)
+	require.Equal(t, state.FaultSlowDisk, loop.controller.describeCluster(loop.state, loop.now).Nodes[1].Fault)
 	require.True(t, loop.state.Members["node1"].IsDown)
-	require.Zero(t, loop.state.countLoads()["node1"].leaderCount)
+	require.Zero(t, countLoads(loop.state)["node1"].leaderCount)
 }
 
 func TestNodeWithSlowStoreReadsDelaysNoSealing(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.editHeartbeats(func(request *heartbeatRequest) { request.Status.StoreBytes = 1 << 20 }, "node0", "node2")
 	loop.runSteps(60)
 	faultStart := loop.state.Cursor
@@ -118,29 +120,31 @@ func TestNodeWithSlowStoreReadsDelaysNoSealing(t *testing.T) {
 	}, "node1")
 	for range 240 {
 		loop.runSteps(1)
-		require.LessOrEqual(t, loop.state.getLag(loop.state.Cursor), maxWindowPlusLag)
+		require.LessOrEqual(t, loop.state.GetLag(loop.state.Cursor), state.MaxWindowPlusLag)
 	}
-	require.Equal(t, FaultSlowDisk, loop.state.GetEvictionFault("node1"))
+	require.Equal(t, state.FaultSlowDisk, loop.state.GetEvictionFault("node1"))
 }
 
 func TestSealingBacklogOfABusyClusterEvictsNobody(t *testing.T) {
 	t.Parallel()
 	const highLatency = 400 * time.Millisecond
 	for name, test := range map[string]struct {
-		node1, others NodeStatus
+		node1, others state.NodeStatus
 		// idleInterval is the period, in seconds, with which node1 reports no latency.
 		idleInterval int
 	}{
-		"all disks are busy": {node1: NodeStatus{ReadLatency: highLatency}, others: NodeStatus{ReadLatency: highLatency / 8}},
-		"all stores are busy": {
-			node1: NodeStatus{StoreLatency: highLatency}, others: NodeStatus{StoreLatency: highLatency / 8},
+		"all disks are busy": {
+			node1: state.NodeStatus{ReadLatency: highLatency}, others: state.NodeStatus{ReadLatency: highLatency / 8},
 		},
-		"overloaded node": {node1: NodeStatus{ReadLatency: highLatency, IsOverloaded: true}},
-		"starved process": {node1: NodeStatus{ReadLatency: highLatency, SchedulingDelay: highLatency / 2}},
-		"bursts of reads": {node1: NodeStatus{ReadLatency: highLatency}, idleInterval: 15},
+		"all stores are busy": {
+			node1: state.NodeStatus{StoreLatency: highLatency}, others: state.NodeStatus{StoreLatency: highLatency / 8},
+		},
+		"overloaded node": {node1: state.NodeStatus{ReadLatency: highLatency, IsOverloaded: true}},
+		"starved process": {node1: state.NodeStatus{ReadLatency: highLatency, SchedulingDelay: highLatency / 2}},
+		"bursts of reads": {node1: state.NodeStatus{ReadLatency: highLatency}, idleInterval: 15},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newTestState(t, 3))
+			loop := startControlLoop(t, statetest.NewState(t, 3))
 			loop.delaySealing(time.Hour)
 			loop.editHeartbeats(func(r *heartbeatRequest) {
 				r.Status.ReadLatency, r.Status.StoreLatency = test.others.ReadLatency, test.others.StoreLatency
@@ -160,7 +164,7 @@ func TestSealingBacklogOfABusyClusterEvictsNobody(t *testing.T) {
 
 func TestProbationDoublesWithEachFault(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	for _, expectedSeconds := range []int{5, 10, 20, 40, 40} {
 		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.WriteLatency = time.Second }, "node1")
 		loop.runSteps(1)
@@ -174,9 +178,9 @@ func TestProbationDoublesWithEachFault(t *testing.T) {
 func TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded(t *testing.T) {
 	t.Parallel()
 	for _, isNeeded := range []bool{false, true} {
-		state := newTestState(t, 3)
-		state.MetadataGroup.Desired = []model.NodeID{"node0", "node1", "node2"}
-		loop := startControlLoop(t, state)
+		current := statetest.NewState(t, 3)
+		current.MetadataGroup.Desired = []model.NodeID{"node0", "node1", "node2"}
+		loop := startControlLoop(t, current)
 		require.EqualValues(t, "node0", loop.state.MetadataGroup.Leader)
 		if isNeeded {
 			loop.dropHeartbeats("node2")
@@ -184,20 +188,20 @@ func TestInvalidCertificateCostsTheLeadershipEvenIfTheMemberIsNeeded(t *testing.
 		}
 		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, "node0")
 		loop.runSteps(3)
-		require.Zero(t, loop.state.countLoads()["node0"].leaderCount)
+		require.Zero(t, countLoads(loop.state)["node0"].leaderCount)
 		require.Equal(t, isNeeded, loop.state.IsLive("node0"))
-		require.Equal(t, FaultInvalidCertificate, loop.controller.describeCluster(loop.state, loop.now).Nodes[0].Fault)
+		require.Equal(t, state.FaultInvalidCertificate, loop.controller.describeCluster(loop.state, loop.now).Nodes[0].Fault)
 	}
 }
 
 func TestInvalidCertificateOfALiveMemberCountsAsARefusal(t *testing.T) {
 	t.Parallel()
 	for _, expired := range [][]model.NodeID{{"node1"}, {"node0", "node1", "node2"}} {
-		loop := startControlLoop(t, newTestState(t, 3))
+		loop := startControlLoop(t, statetest.NewState(t, 3))
 		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, expired...)
 		loop.runSteps(100)
-		for _, moment := range []model.Time{loop.state.Time, loop.state.Time.Add(refusalMargin - time.Millisecond)} {
-			require.Equal(t, loop.state.IsLive("node1"), loop.state.Refusals.containsTime(moment), "%v", expired)
+		for _, moment := range []model.Time{loop.state.Time, loop.state.Time.Add(state.RefusalMargin - time.Millisecond)} {
+			require.Equal(t, loop.state.IsLive("node1"), loop.state.Refusals.ContainsTime(moment), "%v", expired)
 		}
 		require.Equal(t, len(expired) > 1, loop.state.IsLive("node1"))
 	}
@@ -222,7 +226,7 @@ func TestCommonCausesAndSingleReportsEvictNobody(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, newTestState(t, 5))
+			loop := startControlLoop(t, statetest.NewState(t, 5))
 			loop.delayProgress(30 * time.Second)
 			loop.editHeartbeats(edit, "node0", "node1", "node2")
 			loop.requireAllLive(90)
@@ -232,20 +236,20 @@ func TestCommonCausesAndSingleReportsEvictNobody(t *testing.T) {
 
 func TestEvictionsAreCapped(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 12))
+	loop := startControlLoop(t, statetest.NewState(t, 12))
 	loop.editHeartbeats(func(r *heartbeatRequest) {
 		r.UnreachablePeers = []model.NodeID{"node2", "node3", "node4", "node5"}
 	}, "node0", "node1")
 	loop.runSteps(20)
-	require.Len(t, slices.DeleteFunc(loop.state.listMembers(), (*Member).isLive), 2)
+	require.Len(t, slices.DeleteFunc(loop.state.ListMembers(), (*state.Member).IsLive), 2)
 }
 
 func TestMemberThatGetsNoResponsesStaysDown(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	version := loop.state.Version
 	loop.editHeartbeats(func(r *heartbeatRequest) { r.Version = version }, "node4")
-	loop.runSteps(int(minLeaseDuration.Seconds()))
+	loop.runSteps(int(state.MinLeaseDuration.Seconds()))
 	for range 60 {
 		require.True(t, loop.state.Members["node4"].IsDown)
 		loop.runSteps(1)
@@ -256,7 +260,7 @@ func TestMemberThatGetsNoResponsesStaysDown(t *testing.T) {
 
 func TestFlappingMemberStopsMarkingRecords(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	loop.editHeartbeat = func(r *heartbeatRequest) bool { return r.Process.Node != "node4" || loop.now/time.Second%15 > 5 }
 	loop.runSteps(120)
 	expected := loop.state.Refusals
@@ -269,7 +273,7 @@ func TestFlappingMemberStopsMarkingRecords(t *testing.T) {
 
 func TestProbationEndsWhenTheMajorityNeedsTheMember(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	for range 4 {
 		loop.registerNextProcess("node1")
 		loop.runSteps(2)
@@ -283,7 +287,7 @@ func TestProbationEndsWhenTheMajorityNeedsTheMember(t *testing.T) {
 
 func TestRenewalOnAllMembersEvictsNobody(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	for expired := []model.NodeID{"node0", "node1", "node2"}; len(expired) > 0; expired = expired[1:] {
 		loop.editHeartbeats(func(r *heartbeatRequest) { r.Status.HasInvalidCertificate = true }, expired...)
 		loop.requireAllLive(2)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -47,8 +48,8 @@ func (s *Service) GetExcludingIncarnation() Incarnation {
 
 func (i Incarnation) newExclusion() *Exclusion {
 	exclusion := &Exclusion{IncarnationID: i.ID}
-	for _, member := range i.State.listMembers() {
-		if member.isLive() && len(exclusion.Peers) < maxExclusionPeerCount {
+	for _, member := range i.State.ListMembers() {
+		if member.IsLive() && len(exclusion.Peers) < maxExclusionPeerCount {
 			exclusion.Peers = append(exclusion.Peers, member.GetPeer())
 		}
 	}
@@ -64,19 +65,19 @@ type RemovalError struct {
 }
 
 func (e *RemovalError) Error() string { return e.reason }
-func (*RemovalError) Unwrap() error   { return ErrRemoved }
+func (*RemovalError) Unwrap() error   { return state.ErrRemoved }
 
 // processHistory is protected by Service.updateMutex.
 type processHistory struct {
 	// registered is the last state that lists this process, and excluding the cluster's state that has stopped it.
-	registered, excluding *State
+	registered, excluding *state.State
 	joinedAt              model.Time
 	// downCursors holds the State.Cursor at which each member was last marked down.
 	downCursors map[model.NodeID]model.Time
 }
 
 // recordState takes each state that lists this process.
-func (h *processHistory) recordState(state *State) {
+func (h *processHistory) recordState(state *state.State) {
 	if h.registered == nil {
 		h.joinedAt, h.downCursors = state.Time.Add(-state.Settings.EpochLength), map[model.NodeID]model.Time{}
 	}
@@ -90,7 +91,7 @@ func (h *processHistory) recordState(state *State) {
 
 // fetchExcludingState follows the end of the membership with cause.
 func (s *Service) fetchExcludingState(ctx context.Context, cause error) {
-	causes := []error{ErrRemoved, ErrSuperseded, errOutdatedGroup, errUnlistedDirectory}
+	causes := []error{state.ErrRemoved, state.ErrSuperseded, errOutdatedGroup, errUnlistedDirectory}
 	if !slices.ContainsFunc(causes, func(target error) bool { return errors.Is(cause, target) }) {
 		return
 	}
@@ -120,7 +121,7 @@ func (s *Service) GetExclusion() *Exclusion {
 	if h.registered == nil || h.excluding == nil {
 		return nil
 	}
-	from := h.findSharedEnd(s.config.Self.getReplica())
+	from := h.findSharedEnd(s.config.Self.GetReplica())
 	exclusion := Incarnation{s.getIncarnationID(), h.excluding}.newExclusion()
 	exclusion.FirstEpoch = h.registered.Settings.GetEpoch(from)
 	exclusion.Arrivals = model.TimeRange{From: from, To: s.GetTime() + 1}
@@ -137,13 +138,14 @@ func (s *Service) GetExclusion() *Exclusion {
 }
 
 // isOrphaned reports whether the cluster lacks stream without having finished it.
-func (h *processHistory) isOrphaned(stream *Stream) bool {
+func (h *processHistory) isOrphaned(stream *state.Stream) bool {
 	cluster := h.excluding
 	if known := cluster.Streams[stream.ID]; known != nil && known.Writer == stream.Writer {
 		return len(known.Copies) == 0
 	}
 	mayBeReleased := h.registered.Settings.GetEpoch(h.registered.Time) < cluster.IndexWatermark
-	isFollowerRemoved := slices.Contains(cluster.Removed, Replica{stream.Follower.Node, stream.Follower.StoreID})
+	isFollowerRemoved := slices.Contains(cluster.Removed,
+		state.Replica{Node: stream.Follower.Node, StoreID: stream.Follower.StoreID})
 	if h.isContinuedByCluster(stream.Writer.Node, mayBeReleased) {
 		// The cluster has listed stream, so it has either finished it or recorded its loss.
 		isUnfinished := func(loss model.TimeRange) bool { return loss.To > h.registered.Cursor }
@@ -155,28 +157,28 @@ func (h *processHistory) isOrphaned(stream *Stream) bool {
 // isContinuedByCluster reports whether h.excluding descends from h.registered: the cluster has dropped the directory of
 // self without a forced recovery, and has kept a process that was live. If mayHaveRestarted, its directory suffices.
 func (h *processHistory) isContinuedByCluster(self model.NodeID, mayHaveRestarted bool) bool {
-	hasDirectory := func(member *Member) bool {
+	hasDirectory := func(member *state.Member) bool {
 		survivor := h.excluding.Members[member.Process.Node]
-		return survivor != nil && survivor.getReplica() == member.getReplica()
+		return survivor != nil && survivor.GetReplica() == member.GetReplica()
 	}
 	if countRecoveries(h.excluding.Version) != countRecoveries(h.registered.Version) ||
 		h.excluding.Version < h.registered.Version || hasDirectory(h.registered.Members[self]) {
 		return false
 	}
-	return slices.ContainsFunc(h.registered.listMembers(), func(member *Member) bool {
-		return member.isLive() && (h.excluding.IsRegistered(member.Process) || mayHaveRestarted && hasDirectory(member))
+	return slices.ContainsFunc(h.registered.ListMembers(), func(member *state.Member) bool {
+		return member.IsLive() && (h.excluding.IsRegistered(member.Process) || mayHaveRestarted && hasDirectory(member))
 	})
 }
 
 // findSharedEnd returns the arrival time before which the cluster has finished this process's spans: the cursor at the
 // time when the last of the surviving members was cut off.
-func (h *processHistory) findSharedEnd(self Replica) model.Time {
+func (h *processHistory) findSharedEnd(self state.Replica) model.Time {
 	end, isRemoved := h.joinedAt, slices.Contains(h.excluding.Removed, self)
 	for node, member := range h.registered.Members {
 		// If this node is still a member, a node with another process may have been restored with it, and has rejoined.
 		survivor := h.excluding.Members[node]
 		switch {
-		case !survivor.isLive() || survivor.getReplica() != member.getReplica():
+		case !survivor.IsLive() || survivor.GetReplica() != member.GetReplica():
 		case survivor.Process != member.Process && !isRemoved:
 		case member.IsDown:
 			end = max(end, h.downCursors[node])

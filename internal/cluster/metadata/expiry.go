@@ -4,20 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
-// The metadata leader alone decides which buckets expire, so a stale setting or a wrong clock of another node deletes
-// nothing. The age of a bucket is the cluster time since its end without the gaps between two versions. A gap is a step
-// of the clock or the downtime of the quorum, and no clock can tell which of the two it was.
-
 const (
 	// minTimeGap is the difference between the times of two consecutive versions from which it ages no bucket.
-	minTimeGap = stepThreshold / 2
-	// longTimeGap exceeds the distance between cluster time and the first epoch of a new stream.
-	longTimeGap = time.Minute
-	// maxTimeGapCount bounds Expiry.Gaps.
-	maxTimeGapCount = 256
+	minTimeGap = state.ClockStepThreshold / 2
 	// retentionDelay is the time for which a leader must have had a retention before it applies it. Meanwhile a mistyped
 	// value can be corrected, and starting nodes apply their options.
 	retentionDelay = 10 * time.Second
@@ -25,89 +18,18 @@ const (
 	minRestoreDowntime = time.Hour
 )
 
-// Expiry holds the decisions about the retention of buckets.
-type Expiry struct {
-	// Horizon is read through State.GetExpiryHorizon.
-	Horizon model.Time `cbor:",omitempty"`
-	// DeletedBefore is the time before which every shard has removed its buckets. Their marks are kept until then.
-	DeletedBefore model.Time `cbor:",omitempty"`
-	// Gaps lists, in ascending order, the ranges of cluster time after Horizon that age no bucket.
-	Gaps []model.TimeRange `cbor:",omitempty"`
-	// RestoredBefore, unless zero, is the last time of the backup from which the cluster was restored. Until the buckets
-	// before it have expired or an operator sets the retention, a member's longer option applies instead of the setting.
-	RestoredBefore model.Time `cbor:",omitempty"`
-}
-
-// GetExpiryHorizon returns the start of the oldest bucket that has not expired, or zero. It never decreases. Shards
-// remove the earlier buckets shortly afterwards.
-func (s *State) GetExpiryHorizon() model.Time { return s.Expiry.Horizon }
-
-// GetEffectiveRetention returns the age at which a bucket expires. See Expiry.RestoredBefore.
-func (s *State) GetEffectiveRetention() time.Duration {
-	retention := s.Limits.Retention
-	if s.Expiry.RestoredBefore != 0 {
-		for _, member := range s.Members {
-			if member.Options != nil {
-				retention = max(retention, member.Options.Limits.Retention)
-			}
-		}
-	}
-	return retention
-}
-
-// GetRetentionStart returns the latest time whose age has reached the effective retention in this version.
-func (s *State) GetRetentionStart() model.Time {
-	return s.Expiry.subtractAge(s.Time, s.GetEffectiveRetention())
-}
-
-// HasLongTimeGapAfter reports whether one gap covers at least longTimeGap from epoch on.
-func (s *State) HasLongTimeGapAfter(epoch model.Epoch) bool {
-	start := s.Settings.GetEpochStart(epoch)
-	return slices.ContainsFunc(s.Expiry.Gaps, func(gap model.TimeRange) bool {
-		return gap.To.Sub(max(gap.From, start)) >= longTimeGap
-	})
-}
-
 // advanceTime sets the time of a cloned state. uptime is the age of the leader's process.
-func (s *State) advanceTime(now model.Time, uptime time.Duration) {
-	gap := model.TimeRange{From: s.Time, To: now}
-	s.Time = max(s.Time, now)
+func advanceTime(state *state.State, now model.Time, uptime time.Duration) {
+	gap := model.TimeRange{From: state.Time, To: now}
+	state.Time = max(state.Time, now)
 	length := gap.To.Sub(gap.From)
 	if length < minTimeGap {
 		return
 	}
-	s.Expiry.addGap(gap)
-	if length-uptime >= min(s.Limits.Retention, minRestoreDowntime) {
-		s.Expiry.RestoredBefore = gap.From
+	state.Expiry.AddGap(gap)
+	if length-uptime >= min(state.Limits.Retention, minRestoreDowntime) {
+		state.Expiry.RestoredBefore = gap.From
 	}
-}
-
-// addGap appends gap. Beyond maxTimeGapCount, the shortest gap moves to the start of its successor, which makes no
-// bucket older.
-func (e *Expiry) addGap(gap model.TimeRange) {
-	gaps := append(slices.Clip(e.Gaps), gap)
-	if len(gaps) > maxTimeGapCount {
-		shortest := 0
-		for index, candidate := range gaps[:len(gaps)-1] {
-			if candidate.To-candidate.From < gaps[shortest].To-gaps[shortest].From {
-				shortest = index
-			}
-		}
-		gaps[shortest+1].From -= gaps[shortest].To - gaps[shortest].From
-		gaps = slices.Delete(gaps, shortest, shortest+1)
-	}
-	e.Gaps = gaps
-}
-
-// subtractAge returns the latest time that has reached age at now.
-func (e *Expiry) subtractAge(now model.Time, age time.Duration) model.Time {
-	moment := now.Add(-age)
-	for _, gap := range slices.Backward(e.Gaps) {
-		if moment < gap.To {
-			moment -= gap.To - gap.From
-		}
-	}
-	return moment
 }
 
 // expiryObserver is the controller's part of expiry.
@@ -117,7 +39,7 @@ type expiryObserver struct {
 	retentionFrom time.Duration
 }
 
-func (c *controller) updateExpiry(state *State, now time.Duration) {
+func (c *controller) updateExpiry(state *state.State, now time.Duration) {
 	expiry, retention := &state.Expiry, state.GetEffectiveRetention()
 	if retention != c.expiry.retention {
 		c.expiry = expiryObserver{retention: retention, retentionFrom: now}

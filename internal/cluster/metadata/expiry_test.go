@@ -1,24 +1,24 @@
 package metadata
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 const (
 	testRetention = time.Minute
 	testBucket    = 5 * time.Second
-	day           = 24 * time.Hour
 )
 
 // startExpiryLoop returns a loop with short buckets whose shards never report that they have removed any.
 func startExpiryLoop(t *testing.T) *controlLoop {
-	state := newTestState(t, 3)
+	state := statetest.NewState(t, 3)
 	state.Settings.Window, state.Settings.Lookback, state.Settings.Bucket = time.Second, time.Second, testBucket
 	state.Limits.Retention = testRetention
 	return startControlLoop(t, state)
@@ -67,28 +67,11 @@ func TestStepOfClusterTimeAgesNoBucket(t *testing.T) {
 	require.Empty(t, loop.state.Expiry.Gaps)
 }
 
-func TestBoundedGapsMakeNoBucketOlder(t *testing.T) {
-	t.Parallel()
-	random, now := rand.New(rand.NewPCG(1, 2)), testStartTime
-	var exact, bounded Expiry
-	for range 4 * maxTimeGapCount {
-		gap := model.TimeRange{From: now + model.Time(random.IntN(60_000))}
-		gap.To = gap.From + 1 + model.Time(random.IntN(600_000))
-		exact.Gaps, now = append(exact.Gaps, gap), gap.To
-		bounded.addGap(gap)
-	}
-	require.Len(t, bounded.Gaps, maxTimeGapCount)
-	for age := time.Duration(0); age < day; age += time.Minute {
-		require.LessOrEqual(t, bounded.subtractAge(now, age), exact.subtractAge(now, age))
-	}
-	require.Equal(t, exact.subtractAge(now, day), bounded.subtractAge(now, day))
-}
-
 func TestLongerOptionProtectsRestoredBucketsOnly(t *testing.T) {
 	t.Parallel()
 	loop := startExpiryLoop(t)
-	loop.commitChange(func(next *State) {
-		next.editMember("node2").Options = &Options{Limits: model.Limits{Retention: 30 * day}}
+	loop.commitChange(func(next *state.State) {
+		next.EditMember("node2").Options = &state.Options{Limits: model.Limits{Retention: 30 * day}}
 	})
 	loop.runSteps(100)
 	loop.restartAfter(testRetention / 2)
@@ -111,7 +94,7 @@ func TestMarksAreKeptUntilEveryShardHasRemovedTheirBuckets(t *testing.T) {
 	marked := model.TimeRange{From: loop.state.Time, To: loop.state.Time + 1}
 	loop.requireOperation(operation{AddRefusal: &marked})
 	loop.requireOperation(operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"tenant"}}})
-	loop.commitChange(func(next *State) { next.Losses = []model.TimeRange{marked} })
+	loop.commitChange(func(next *state.State) { next.Losses = []model.TimeRange{marked} })
 	// runWithExpiredShards lets the first count shards apply the horizon, and returns the lengths of the histories.
 	runWithExpiredShards := func(count int) []int {
 		loop.editHeartbeat = func(request *heartbeatRequest) bool {
@@ -126,7 +109,7 @@ func TestMarksAreKeptUntilEveryShardHasRemovedTheirBuckets(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 1, 2}, runWithExpiredShards(len(loop.state.Shards)-1))
 	// The empty histories of a delta's result are not nil, so the last steps are not compared with their deltas.
-	state := loop.state.clone()
+	state := loop.state.Clone()
 	last := model.Shard(len(state.Shards) - 1)
 	loop.controller.observeShard(last).expiredBefore = state.GetExpiryHorizon()
 	for range 2 {

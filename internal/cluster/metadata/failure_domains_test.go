@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -23,21 +25,21 @@ func TestEvictionsCountAMachineOrAZoneOnce(t *testing.T) {
 		"two machines":         {9, 2, 9, 4, 2},
 		"the only one of each": {9, 9, 9, 3, 1},
 	} {
-		for _, fault := range []Fault{FaultUnreachable, FaultSlowDisk, FaultInvalidCertificate} {
+		for _, fault := range []state.Fault{state.FaultUnreachable, state.FaultSlowDisk, state.FaultInvalidCertificate} {
 			t.Run(name+"/"+string(fault), func(t *testing.T) {
-				state := newTestState(t, test.nodeCount)
+				current := statetest.NewState(t, test.nodeCount)
 				var nodes []model.NodeID
-				for index, member := range state.listMembers() {
+				for index, member := range current.ListMembers() {
 					member.Machine, member.Zone = fmt.Sprint("m", index/test.machineSize), fmt.Sprint("z", index/test.zoneSize)
 					nodes = append(nodes, member.Process.Node)
 				}
-				loop, faulty := startControlLoop(t, state), nodes[:test.faultyCount]
+				loop, faulty := startControlLoop(t, current), nodes[:test.faultyCount]
 				loop.editHeartbeats(func(r *heartbeatRequest) {
 					isFaulty := slices.Contains(faulty, r.Process.Node)
-					r.Status.HasInvalidCertificate = isFaulty && fault == FaultInvalidCertificate
-					if isFaulty && fault == FaultSlowDisk {
+					r.Status.HasInvalidCertificate = isFaulty && fault == state.FaultInvalidCertificate
+					if isFaulty && fault == state.FaultSlowDisk {
 						r.Status.WriteLatency = time.Second
-					} else if !isFaulty && fault == FaultUnreachable {
+					} else if !isFaulty && fault == state.FaultUnreachable {
 						r.UnreachablePeers = faulty
 					}
 				}, nodes...)
@@ -70,8 +72,8 @@ func TestProbesFindEveryNodeOfAnUnreachableZone(t *testing.T) {
 		// The pings stand in for the calls of the pipeline.
 		for range 30 {
 			for _, node := range c.nodes {
-				go node.pingMembers(c.Context(), slices.DeleteFunc(node.GetState().listMembers(),
-					func(member *Member) bool { return member.IsDown }), 10*time.Second)
+				go node.pingMembers(c.Context(), slices.DeleteFunc(node.GetState().ListMembers(),
+					func(member *state.Member) bool { return member.IsDown }), 10*time.Second)
 			}
 			time.Sleep(2 * time.Second)
 		}
@@ -83,7 +85,7 @@ func TestBothNodesOfALaggingMachineLoseTheirPartitions(t *testing.T) {
 	t.Parallel()
 	for _, isStalled := range []bool{false, true} {
 		t.Run(fmt.Sprint("stalled=", isStalled), func(t *testing.T) {
-			state := newTestState(t, 6)
+			state := statetest.NewState(t, 6)
 			state.Members["node5"].Machine = state.Members["node4"].Machine
 			loop := startControlLoop(t, state)
 			loop.runSteps(60)
@@ -94,7 +96,7 @@ func TestBothNodesOfALaggingMachineLoseTheirPartitions(t *testing.T) {
 				loop.delayProgress(30*time.Second, "node4", "node5")
 				loop.runSteps(140)
 			}
-			loads := loop.state.countLoads()
+			loads := countLoads(loop.state)
 			require.Zero(t, loads["node4"].partitionCount+loads["node5"].partitionCount)
 		})
 	}

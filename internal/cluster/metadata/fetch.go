@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 )
 
 // barrierTimeout allows for two round trips among the voters, because a read barrier can wait for an earlier one.
-const barrierTimeout = leaderCallTimeout
+const barrierTimeout = state.LeaderCallTimeout
 
 var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch"}
 
@@ -22,13 +23,13 @@ type fetchResponse struct {
 }
 
 // FetchState returns a state that includes every change that was committed before the call.
-func (s *Service) FetchState(ctx context.Context) (*State, error) {
+func (s *Service) FetchState(ctx context.Context) (*state.State, error) {
 	_ = s.CorrectSuspension() // Reads use the later of this time and the state's.
 	return s.fetchState(ctx, barrierTimeout)
 }
 
 // fetchState adds extraHoldTime to the timeout of each attempt.
-func (s *Service) fetchState(ctx context.Context, extraHoldTime time.Duration) (*State, error) {
+func (s *Service) fetchState(ctx context.Context, extraHoldTime time.Duration) (*state.State, error) {
 	state, method := s.GetState(), fetchMethod
 	method.ExtraHoldTime = extraHoldTime
 	response, err := callLeader(ctx, s, method, &fetchRequest{Version: state.Version})

@@ -5,13 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 // startMixedLoop starts a cluster at format version 5 in which node2 announces that version.
 func startMixedLoop(t *testing.T) *controlLoop {
-	loop := startControlLoop(t, newTestState(t, 3))
-	loop.commitChange(func(next *State) { next.FormatVersion = model.FormatVersion5 })
+	loop := startControlLoop(t, statetest.NewState(t, 3))
+	loop.commitChange(func(next *state.State) { next.FormatVersion = model.FormatVersion5 })
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
 		if request.Process.Node == "node2" {
 			request.LatestFormat = model.FormatVersion5
@@ -26,7 +28,7 @@ func TestFormatVersionRisesOnceEveryMemberHasAnnouncedIt(t *testing.T) {
 	loop := startMixedLoop(t)
 	require.False(t, loop.state.AllowsFormat(model.FormatVersion6))
 	require.ErrorContains(t, loop.state.RequireFormat(model.FormatVersion6, "a setting"), "upgrade every node")
-	require.EqualValues(t, model.FormatVersion5, encodeSnapshot(loop.state)[0])
+	require.EqualValues(t, model.FormatVersion5, state.EncodeSnapshot(loop.state)[0])
 	nodes := loop.controller.describeCluster(loop.state, loop.now).Nodes
 	require.Equal(t, model.LatestFormatVersion, nodes[0].LatestFormat)
 	require.Equal(t, model.FormatVersion5, nodes[2].LatestFormat)
@@ -34,8 +36,8 @@ func TestFormatVersionRisesOnceEveryMemberHasAnnouncedIt(t *testing.T) {
 	loop.editHeartbeat = nil
 	loop.runSteps(1)
 	require.NoError(t, loop.state.RequireFormat(model.FormatVersion6, "a setting"))
-	require.EqualValues(t, model.LatestFormatVersion, encodeSnapshot(loop.state)[0])
-	previousRelease := &registration{Member: *newTestMember(3), LatestFormat: model.FormatVersion5}
+	require.EqualValues(t, model.LatestFormatVersion, state.EncodeSnapshot(loop.state)[0])
+	previousRelease := &registration{Member: *statetest.NewMember(3), LatestFormat: model.FormatVersion5}
 	loop.requireRejection(operation{Register: previousRelease}, "supports versions up to 5")
 }
 
@@ -54,7 +56,7 @@ func TestFormatVersionWaitsForMemberThatIsDown(t *testing.T) {
 
 func TestAnnouncementEndsWithItsProcess(t *testing.T) {
 	loop := startMixedLoop(t)
-	downgraded := *newTestMember(1)
+	downgraded := *statetest.NewMember(1)
 	downgraded.Process.RunID = 2
 	request := &registration{Member: downgraded, Replaces: 1, LatestFormat: model.FormatVersion5}
 	loop.requireOperation(operation{Register: request})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -15,15 +16,6 @@ const maxJoinUncertainty = 100 * time.Millisecond
 
 // lastHeartbeatTimeout limits the heartbeat with which a stopping process reports its final counters.
 const lastHeartbeatTimeout = 500 * time.Millisecond
-
-// getHeartbeatExtension returns the time by which heartbeats may be further apart than an epoch. The frontier of a
-// cluster with relays advances only every few seconds, so its leader skips every other routine publication.
-func (s *State) getHeartbeatExtension() time.Duration {
-	if len(s.Members) < relayClusterSize {
-		return 0
-	}
-	return model.MaxEpochLength
-}
 
 // followLeader sends heartbeats and registers this process. It returns when ctx ends or the process
 // must stop.
@@ -41,25 +33,25 @@ func (s *Service) followLeader(ctx context.Context) error {
 		if err := s.receiveDeltas(response.Deltas); err != nil {
 			return err
 		}
-		state := s.GetState()
+		current := s.GetState()
 		switch {
-		case state.IsRegistered(s.config.Self.Process):
+		case current.IsRegistered(s.config.Self.Process):
 			isRegistered = true
-			s.renewLease(state)
-		case slices.Contains(state.Removed, s.config.Self.getReplica()):
-			return ErrRemoved
+			s.renewLease(current)
+		case slices.Contains(current.Removed, s.config.Self.GetReplica()):
+			return state.ErrRemoved
 		case isRegistered:
-			return ErrSuperseded
+			return state.ErrSuperseded
 		default:
-			if err := s.registerProcess(ctx, state); err != nil {
+			if err := s.registerProcess(ctx, current); err != nil {
 				return err
 			}
 		}
 		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
-				s.config.Logger.Info("joined the cluster", "member_count", len(state.Members))
+				s.config.Logger.Info("joined the cluster", "member_count", len(current.Members))
 				s.confirmLocation()
-				s.logOptionConflicts(state)
+				s.logOptionConflicts(current)
 				close(s.joined)
 			}
 			uncertaintyLimit *= 2
@@ -72,8 +64,8 @@ func (s *Service) followLeader(ctx context.Context) error {
 // no leader answered in time, or if this process disputes the leader's time.
 func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatResponse, uncertainty time.Duration) {
 	method := heartbeatMethod
-	method.ExtraHoldTime = s.GetState().getHeartbeatExtension()
-	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout+method.ExtraHoldTime)
+	method.ExtraHoldTime = s.GetState().GetHeartbeatExtension()
+	ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout+method.ExtraHoldTime)
 	defer cancel()
 	request := s.buildHeartbeat()
 	request.Round, request.IsClockDisputed = s.receivedRound.Load(), s.clockFault.isDisputed.Load()
@@ -135,7 +127,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 
 // registerProcess tries to replace the process that state lists for this node. The next heartbeat
 // shows the outcome.
-func (s *Service) registerProcess(ctx context.Context, state *State) error {
+func (s *Service) registerProcess(ctx context.Context, state *state.State) error {
 	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
 	if id := s.getIncarnationID(); id != state.ClusterID {
 		request.Member.IncarnationID = id
@@ -163,13 +155,13 @@ func (s *Service) registerProcess(ctx context.Context, state *State) error {
 
 const registrationAttemptTimeout = time.Minute
 
-func (s *Service) sendRegistration(ctx context.Context, state *State, request *registration) error {
-	if err := s.applyOptions(ctx, state); err != nil {
+func (s *Service) sendRegistration(ctx context.Context, current *state.State, request *registration) error {
+	if err := s.applyOptions(ctx, current); err != nil {
 		return err
 	}
 	response, err := s.sendOperation(ctx, operation{Register: request})
 	if err == nil && response.Rejection != "" {
-		return host.Sleep(ctx, retryDelay)
+		return host.Sleep(ctx, state.RetryDelay)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -49,20 +50,20 @@ func (s *Service) ChangeIdentity(ctx context.Context, change IdentityChange) (*m
 	return response.Rules, nil
 }
 
-func (s *State) setLimits(change model.Limits) error {
-	limits, err := mergeLimits(s.Limits, change)
+func setLimits(current *state.State, change model.Limits) error {
+	limits, err := state.MergeLimits(current.Limits, change)
 	if err != nil {
 		return err
 	}
-	s.Limits = limits
+	current.Limits = limits
 	if change.Retention != 0 {
-		s.Expiry.RestoredBefore = 0
+		current.Expiry.RestoredBefore = 0
 	}
 	return nil
 }
 
-func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, error) {
-	latest := s.Identity[len(s.Identity)-1]
+func changeIdentity(state *state.State, change *IdentityChange) (*model.IdentityRules, error) {
+	latest := state.Identity[len(state.Identity)-1]
 	rules := *latest
 	if change.TagKeys != nil {
 		rules.TagKeys = *change.TagKeys
@@ -76,7 +77,7 @@ func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, er
 	if change.DurationThresholds != nil {
 		rules.DurationThresholds = *change.DurationThresholds
 	}
-	rules.SelectFormat(s.FormatVersion)
+	rules.SelectFormat(state.FormatVersion)
 	if slices.Equal(rules.TagKeys, latest.TagKeys) && slices.Equal(rules.NameRules, latest.NameRules) &&
 		rules.KeepsIgnoredLabels == latest.KeepsIgnoredLabels &&
 		rules.MaxSiblingCount == latest.MaxSiblingCount && slices.Equal(rules.DurationThresholds, latest.DurationThresholds) {
@@ -85,25 +86,25 @@ func (s *State) changeIdentity(change *IdentityChange) (*model.IdentityRules, er
 	if change.ExpectedNameRules != nil && !slices.Equal(*change.ExpectedNameRules, latest.NameRules) {
 		return nil, errors.New("the name rules have changed since they were read: check them and repeat the change")
 	}
-	if len(s.Identity) >= maxIdentityCount {
+	if len(state.Identity) >= maxIdentityCount {
 		return nil, fmt.Errorf("flow identity has changed %d times within the retention, which is the limit",
 			maxIdentityCount-1)
 	}
-	// The frontier is before s.Time, so no epoch that an assembler may have read is affected.
-	earliest := max(s.Time.Add(identityChangeDelay), latest.From.Add(s.Settings.Window+s.Settings.EpochLength))
-	rules.From = s.Settings.GetBucket(earliest).To
-	s.Identity = append(slices.Clip(s.Identity), &rules)
+	// The frontier is before state.Time, so no epoch that an assembler may have read is affected.
+	earliest := max(state.Time.Add(identityChangeDelay), latest.From.Add(state.Settings.Window+state.Settings.EpochLength))
+	rules.From = state.Settings.GetBucket(earliest).To
+	state.Identity = append(slices.Clip(state.Identity), &rules)
 	return &rules, nil
 }
 
 // pruneHistory drops the identity rules and losses that no stream or retained bucket refers to.
-func (s *State) pruneHistory() {
-	oldest := min(s.Expiry.DeletedBefore, s.Settings.GetEpochStart(s.GetIndexWatermark()))
-	oldest = oldest.Add(-s.Settings.Bucket - s.Settings.Window - s.Settings.Lookback)
-	for len(s.Identity) > 1 && s.Identity[1].From < oldest {
-		s.Identity = s.Identity[1:]
+func pruneHistory(state *state.State) {
+	oldest := min(state.Expiry.DeletedBefore, state.Settings.GetEpochStart(state.GetIndexWatermark()))
+	oldest = oldest.Add(-state.Settings.Bucket - state.Settings.Window - state.Settings.Lookback)
+	for len(state.Identity) > 1 && state.Identity[1].From < oldest {
+		state.Identity = state.Identity[1:]
 	}
-	for len(s.Losses) > 0 && s.Losses[0].To < oldest {
-		s.Losses = s.Losses[1:]
+	for len(state.Losses) > 0 && state.Losses[0].To < oldest {
+		state.Losses = state.Losses[1:]
 	}
 }

@@ -5,22 +5,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 func TestIgnoredSpansKeepTheirLabelsFromABucketAfterTheUpgrade(t *testing.T) {
 	for _, isIgnored := range []bool{false, true} {
-		loop := startControlLoop(t, newTestState(t, 3))
-		loop.commitChange(func(next *State) {
+		loop := startControlLoop(t, statetest.NewState(t, 3))
+		loop.commitChange(func(next *state.State) {
 			next.FormatVersion = model.FormatVersion4
-			_, err := next.changeIdentity(&IdentityChange{NameRules: &[]model.NameRule{{Pattern: "a", IsIgnored: isIgnored}}})
+			_, err := changeIdentity(next, &IdentityChange{NameRules: &[]model.NameRule{{Pattern: "a", IsIgnored: isIgnored}}})
 			require.NoError(t, err)
 		})
 		require.Len(t, loop.state.Identity, 2)
 		released := *loop.state.Identity[1]
 		require.False(t, released.KeepsIgnoredLabels)
 
-		loop.commitChange(func(next *State) { *next = *loop.state.buildMigratedState(&clusterRecord{}) })
+		loop.commitChange(func(next *state.State) { *next = *buildMigratedState(loop.state, &clusterRecord{}) })
 		loop.runSteps(5)
 		require.Equal(t, released, *loop.state.Identity[1])
 		if !isIgnored {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"flowdedup/internal/cluster/state"
 )
 
 // Copies of a cluster's data directories have its ID and its members' addresses, and their calls must have no effect on
@@ -17,7 +19,7 @@ var errOtherIncarnation = errors.New("the seeds belong to another cluster, or to
 // Incarnation is a state together with the ID that calls to its members need.
 type Incarnation struct {
 	ID    uint64
-	State *State
+	State *state.State
 }
 
 // GetIncarnation returns GetState with the ID of its incarnation.
@@ -34,8 +36,8 @@ func (r *discoverResponse) getIncarnationID() uint64 {
 }
 
 // getIncarnationID returns the incarnation in which member has registered.
-func (s *State) getIncarnationID(member *Member) uint64 {
-	return cmp.Or(member.IncarnationID, s.ClusterID)
+func getIncarnationID(state *state.State, member *state.Member) uint64 {
+	return cmp.Or(member.IncarnationID, state.ClusterID)
 }
 
 func selectIncarnation(responses []*discoverResponse, id uint64) []*discoverResponse {
@@ -98,15 +100,15 @@ func findMostFrequent(counts map[uint64]int) (key uint64) {
 // hasMemberAtOwnAddress reports whether this node's address belongs to the incarnation of caller. A restored cluster
 // also calls the addresses in its backup, where the original may be running.
 func (s *Service) hasMemberAtOwnAddress(ctx context.Context, caller *discoverResponse) bool {
-	id, state := caller.getIncarnationID(), caller.Record.buildState()
-	hasMember := func(state *State) bool {
-		return slices.ContainsFunc(state.listMembers(), func(member *Member) bool {
+	id, current := caller.getIncarnationID(), caller.Record.buildState()
+	hasMember := func(current *state.State) bool {
+		return slices.ContainsFunc(current.ListMembers(), func(member *state.Member) bool {
 			return member.Address == s.config.Self.Address && member.IncarnationID == id
 		})
 	}
-	if id == state.ClusterID || hasMember(state) {
+	if id == current.ClusterID || hasMember(current) {
 		return true
 	}
-	state, err := s.fetchSnapshot(ctx, &caller.Self)
-	return err == nil && hasMember(state)
+	current, err := s.fetchSnapshot(ctx, &caller.Self)
+	return err == nil && hasMember(current)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
@@ -17,8 +18,6 @@ const (
 	// commitTimeout is how long a leader serves heartbeats without being able to commit. Raft deposes one with a hung
 	// disk or without a quorum sooner, and restarting one that is only slow would make every member search for it.
 	commitTimeout = 15 * time.Second
-	// maxHeartbeatHold is how long a heartbeat waits for a new version. It exceeds the longest epoch.
-	maxHeartbeatHold = 1200 * time.Millisecond
 	// maxPendingOperations bounds the queue of operations, and one batch of them.
 	maxPendingOperations = 256
 
@@ -83,7 +82,7 @@ func (s *Service) leadGroup(ctx context.Context) {
 		if err == nil {
 			err = s.newLeader().run(ctx)
 		}
-		if host.Sleep(ctx, retryDelay) != nil {
+		if host.Sleep(ctx, state.RetryDelay) != nil {
 			return
 		}
 		s.config.Logger.Warn("the metadata leader cannot commit", "error", err)
@@ -154,13 +153,13 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	if err != nil {
 		return err
 	}
-	next := base.clone()
+	next := base.Clone()
 	next.Version++
 	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
 		l.inheritedVersion = base.Version
 		l.controller.previousLeaderEnd = base.Time // No heartbeat reaches l before its first commit.
 	}
-	next.advanceTime(now, l.getMonotonicTime())
+	advanceTime(next, now, l.getMonotonicTime())
 	assumeOutage(base, next)
 	for _, pending := range batch {
 		if isClosed(pending.abandoned) {
@@ -182,8 +181,8 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	proposal := entry{Counters: l.changedCounters, StreamEnds: l.takeStreamEnds(next)}
 	l.changedCounters = counterTable{}
 	l.mutex.Unlock()
-	change := newDelta(base, next)
-	proposal.Delta = encodeVersioned(next.FormatVersion, change)
+	change := state.NewDelta(base, next)
+	proposal.Delta = state.EncodeVersioned(next.FormatVersion, change)
 	if err := l.proposeEntry(ctx, &proposal); err != nil {
 		return err
 	}
@@ -192,28 +191,28 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		close(pending.committed)
 	}
 	hasOperation := slices.ContainsFunc(batch, func(p *pendingOperation) bool { return !p.request.commitsCounters })
-	l.hasUrgentChange = l.hasUrgentChange || hasOperation || !change.isRoutine(base)
+	l.hasUrgentChange = l.hasUrgentChange || hasOperation || !change.IsRoutine(base)
 	if l.isPublicationDue(next, hasStep) {
 		l.publishVersion(next.Version)
 	}
 	return nil
 }
 
-func (l *leader) isPublicationDue(state *State, hasStep bool) bool {
+func (l *leader) isPublicationDue(state *state.State, hasStep bool) bool {
 	elapsed := l.getMonotonicTime() - l.publishedAt
 	if hasStep {
-		return l.hasUrgentChange || elapsed >= state.getHeartbeatExtension()*9/8
+		return l.hasUrgentChange || elapsed >= state.GetHeartbeatExtension()*9/8
 	}
 	return len(state.Members) <= promptClusterSize ||
 		l.hasUrgentChange && elapsed >= time.Duration(len(state.Members))*publishIntervalPerNode
 }
 
 // runControlStep updates next and cluster time.
-func (l *leader) runControlStep(ctx context.Context, next *State) {
+func (l *leader) runControlStep(ctx context.Context, next *state.State) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.getMonotonicTime()
-	if now-l.steppedAt > next.Settings.EpochLength+downTimeout/3 {
+	if now-l.steppedAt > next.Settings.EpochLength+state.DownTimeout/3 {
 		// This process was paused or starved, so the missing heartbeats say nothing about their senders.
 		l.controller.delayFailureDetection(now)
 	}
@@ -226,7 +225,7 @@ func (l *leader) runControlStep(ctx context.Context, next *State) {
 func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	result, err := s.group.Propose(ctx, encodeVersioned(s.machine.getState().FormatVersion, proposal))
+	result, err := s.group.Propose(ctx, state.EncodeVersioned(s.machine.getState().FormatVersion, proposal))
 	if isApplied, _ := result.(bool); err == nil && !isApplied {
 		return errStaleBase
 	}
@@ -246,8 +245,8 @@ func (l *leader) publishVersion(version uint64) {
 func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest) (*heartbeatResponse, error) {
 	receivedAt := l.getMonotonicTime()
 	l.mutex.Lock()
-	state := l.machine.getState()
-	if state.IsRegistered(request.Process) {
+	current := l.machine.getState()
+	if current.IsRegistered(request.Process) {
 		l.controller.recordHeartbeat(request, receivedAt)
 		l.reported.NotifyAll()
 		l.recordCounters(request.Process, request.Status.Counters)
@@ -256,20 +255,20 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 	published, isCurrent := l.published.WatchNext(), request.Version >= l.publishedVersion
 	l.mutex.Unlock()
 
-	if request.Version > state.Version {
+	if request.Version > current.Version {
 		return nil, consensus.ErrNotLeader
 	}
 	if request.IsStopping {
 		_, err := l.handleOperation(ctx, &operation{RunControlStep: true})
 		return &heartbeatResponse{}, err
 	}
-	isAwaited := len(state.Members) <= promptClusterSize && request.Round < l.round.Load()
+	isAwaited := len(current.Members) <= promptClusterSize && request.Round < l.round.Load()
 	if request.IsClockDisputed {
 		l.SynchronizeClock()
 	} else if isCurrent && !isAwaited {
 		select {
 		case <-published:
-		case <-time.After(maxHeartbeatHold + state.getHeartbeatExtension()):
+		case <-time.After(state.MaxHeartbeatHold + current.GetHeartbeatExtension()):
 		case <-l.stopped:
 			return nil, consensus.ErrNotLeader
 		case <-ctx.Done():
@@ -286,7 +285,7 @@ func (l *leader) buildHeartbeatResponse(
 	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	response.IsOwnReading = request.Process == l.config.Self.Process
-	if !response.IsOwnReading && l.waitForGapCheck(leaderCallTimeout) != nil {
+	if !response.IsOwnReading && l.waitForGapCheck(state.LeaderCallTimeout) != nil {
 		if isClosed(l.stopped) {
 			return nil, consensus.ErrNotLeader
 		}

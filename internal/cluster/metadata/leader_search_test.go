@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 )
@@ -51,7 +52,7 @@ func (n *testNode) countInRequests(pattern []byte) *atomic.Int64 {
 func (c *testCluster) startWithoutLeader() {
 	c.startNodes(c.nodes...)
 	time.Sleep(10 * time.Second)
-	for index, founder := range c.nodes[:groupSize] {
+	for index, founder := range c.nodes[:state.GroupSize] {
 		for _, other := range c.nodes[:index] {
 			c.world.Partition(founder.server, other.server)
 		}
@@ -61,7 +62,7 @@ func (c *testCluster) startWithoutLeader() {
 
 func TestOperationsOfALargeClusterWaitForALeaderWithoutCalls(t *testing.T) {
 	t.Parallel()
-	runClusterTest(t, largeClusterSize, func(c *testCluster) {
+	runClusterTest(t, state.LargeClusterSize, func(c *testCluster) {
 		const operationCount = 100
 		writer := c.nodes[10]
 		callCount := writer.countInRequests([]byte("RunControlStep"))
@@ -85,8 +86,8 @@ func TestOperationsOfALargeClusterWaitForALeaderWithoutCalls(t *testing.T) {
 
 func TestFormerLeaderThatRedirectsIsNotProbed(t *testing.T) {
 	t.Parallel()
-	runClusterTest(t, groupSize+1, func(c *testCluster) {
-		node := c.nodes[groupSize]
+	runClusterTest(t, state.GroupSize+1, func(c *testCluster) {
+		node := c.nodes[state.GroupSize]
 		probeCount := node.countInRequests(make([]byte, transport.DefaultProbeSize))
 		c.startWithoutLeader()
 		require.False(c, node.hasLeaderContact())

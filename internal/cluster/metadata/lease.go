@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -14,13 +15,6 @@ import (
 // A node receives spans only under a lease, which lasts from the State.Time of the newest version in which its process
 // is live. Only a heartbeat shows that a node has not refused spans, so the leader counts the rest of a lease as a
 // refusal when it stops waiting for heartbeats. After that the node's ports are closed, and its absence marks nothing.
-
-// minLeaseDuration exceeds the time in which one failed machine can keep the metadata from committing.
-const minLeaseDuration = 12 * time.Second
-
-func (s *State) getLeaseDuration() time.Duration {
-	return minLeaseDuration + getSearchTime(s) + s.getHeartbeatExtension()
-}
 
 // lease is the node's side of its lease.
 type lease struct {
@@ -31,12 +25,12 @@ type lease struct {
 }
 
 // renewLease follows a heartbeat, which has set the clock.
-func (s *Service) renewLease(state *State) {
+func (s *Service) renewLease(state *state.State) {
 	if self := s.config.Self.Process; !state.IsRegistered(self) || !state.IsLive(self.Node) {
 		return
 	}
 	now := s.getMonotonicTime()
-	remaining := convertToReading(state.Time) + state.getLeaseDuration() - s.clock.getReadingAt(now)
+	remaining := convertToReading(state.Time) + state.GetLeaseDuration() - s.clock.getReadingAt(now)
 	s.lease.mutex.Lock()
 	defer s.lease.mutex.Unlock()
 	s.lease.endsAt = max(s.lease.endsAt, now+remaining)
@@ -90,43 +84,43 @@ func (s *Service) WaitForLeaseEnd(ctx context.Context) error {
 
 // assumeRefusals adds to next the times for which no heartbeat will tell whether spans were refused. It must see every
 // version before it is committed.
-func (c *controller) assumeRefusals(base, next *State) {
+func (c *controller) assumeRefusals(base, next *state.State) {
 	// A failed member can refuse spans until it returns or its lease ends, which is at KnownFrom.
 	if failureEnd := min(next.Time, base.Rejections.KnownFrom); base.Time < failureEnd && base.HasDownMember() {
-		next.addRefusal(base, newRefusalPeriod(base.Time, failureEnd))
+		addRefusal(next, base, state.NewRefusalPeriod(base.Time, failureEnd))
 	}
 	// No member renews its lease from next, or from a later version, before it is live again.
-	leaseEnd := next.Time.Add(base.getLeaseDuration())
+	leaseEnd := next.Time.Add(base.GetLeaseDuration())
 	for id, member := range base.Members {
 		successor, node := next.Members[id], c.findObservedNode(member.Process)
 		// A member that cannot be evicted keeps its ports open, but every new connection fails.
-		if successor.isLive() && next.Evictions[id] == nil && node != nil && node.status.HasInvalidCertificate &&
-			node.faults.last == FaultInvalidCertificate {
-			next.addRefusal(base, newRefusalPeriod(next.Time, next.Time))
+		if successor.IsLive() && next.Evictions[id] == nil && node != nil && node.status.HasInvalidCertificate &&
+			node.faults.last == state.FaultInvalidCertificate {
+			addRefusal(next, base, state.NewRefusalPeriod(next.Time, next.Time))
 		}
-		if member.IsDown || successor.isLive() && successor.Process == member.Process {
+		if member.IsDown || successor.IsLive() && successor.Process == member.Process {
 			continue
 		}
 		if node != nil {
 			// No control step may have seen the last heartbeat.
-			next.addReportedRefusals(base, node)
-			next.addReportedRejections(node)
+			addReportedRefusals(next, base, node)
+			addReportedRejections(next, node)
 		}
 		// A process that stops or leaves closes its ports first, and its clients move to the other members.
 		end := next.Time
 		isOrderly := node != nil && (node.isStopped || member.IsLeaving && node.status.HasClosedPorts)
-		if !isOrderly || !slices.ContainsFunc(next.listMembers(), (*Member).isLive) {
+		if !isOrderly || !slices.ContainsFunc(next.ListMembers(), (*state.Member).IsLive) {
 			end = leaseEnd
-			next.addRefusal(base, newRefusalPeriod(c.getAccountedEnd(base, member), next.Time))
+			addRefusal(next, base, state.NewRefusalPeriod(c.getAccountedEnd(base, member), next.Time))
 		}
 		next.Rejections.KnownFrom = max(next.Rejections.KnownFrom, end)
 	}
 }
 
 // assumeOutage counts a long time without commits as a refusal, because all leases may have ended in it.
-func assumeOutage(base, next *State) {
-	if len(base.Members) > 0 && next.Time.Sub(base.Time) > base.getLeaseDuration()/2 {
-		next.addRefusal(base, newRefusalPeriod(base.GetFinalRefusalsEnd(), next.Time))
+func assumeOutage(base, next *state.State) {
+	if len(base.Members) > 0 && next.Time.Sub(base.Time) > base.GetLeaseDuration()/2 {
+		addRefusal(next, base, state.NewRefusalPeriod(base.GetFinalRefusalsEnd(), next.Time))
 	}
 }
 
@@ -139,12 +133,12 @@ func (c *controller) findObservedNode(process model.Process) *observedNode {
 }
 
 // getAccountedEnd returns the time before which the leader knows of every refusal by member.
-func (c *controller) getAccountedEnd(state *State, member *Member) model.Time {
+func (c *controller) getAccountedEnd(state *state.State, member *state.Member) model.Time {
 	end := state.GetFinalRefusalsEnd()
 	if node := c.findObservedNode(member.Process); node != nil {
 		end = max(end, min(node.accountedEnd, cmp.Or(node.oldestCommitWait, state.Time), state.Time))
 	}
-	if known := state.Refusals.findRange(end); known.Contains(end) {
+	if known := state.Refusals.FindRange(end); known.Contains(end) {
 		return known.To
 	}
 	return end
@@ -152,15 +146,12 @@ func (c *controller) getAccountedEnd(state *State, member *Member) model.Time {
 
 // getFrontierLimit returns the last epoch that the frontier may reach: the last one for which every live member has
 // reported its refusals, so the mark of a trace is final before it is decided.
-func (c *controller) getFrontierLimit(state *State) model.Epoch {
-	limit := state.Settings.GetEpoch(state.Time) - frontierDelay
-	for _, member := range state.Members {
-		if member.isLive() {
-			limit = min(limit, state.Settings.GetEpoch(c.getAccountedEnd(state, member)-1)-1)
+func (c *controller) getFrontierLimit(current *state.State) model.Epoch {
+	limit := current.Settings.GetEpoch(current.Time) - state.FrontierDelay
+	for _, member := range current.Members {
+		if member.IsLive() {
+			limit = min(limit, current.Settings.GetEpoch(c.getAccountedEnd(current, member)-1)-1)
 		}
 	}
 	return limit
 }
-
-// GetFinalRefusalsEnd returns the time before which Refusals gains no period.
-func (s *State) GetFinalRefusalsEnd() model.Time { return s.Settings.GetEpochStart(s.Frontier+1) + 1 }

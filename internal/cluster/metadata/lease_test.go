@@ -31,7 +31,7 @@ func TestPartitionMarksUntilItsEndAndNotForTheRestOfTheLease(t *testing.T) {
 		leader, others := c.findLeader()
 		partition := c.isolateNodes(5*time.Second, others[:1], []*testNode{leader, others[1]})
 		time.Sleep(time.Minute)
-		require.True(c, leader.GetState().Refusals.coversRange(partition))
+		require.True(c, leader.GetState().Refusals.CoversRange(partition))
 		c.requireMarksEnd(leader.GetState(), partition.To)
 	})
 }

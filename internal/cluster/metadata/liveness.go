@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -18,15 +19,10 @@ const (
 
 const (
 	// overdueHeartbeatAge is the heartbeat age at which the leader of a large cluster pings a member.
-	overdueHeartbeatAge = maxHeartbeatHold + 300*time.Millisecond
+	overdueHeartbeatAge = state.MaxHeartbeatHold + 300*time.Millisecond
 	// If more than one member in overdueDivisor is overdue, the leader itself is suspect, and pings none.
 	overdueDivisor = 10
 )
-
-// getSearchTime returns how long a member of a large cluster may wait between attempts to find the leader.
-func getSearchTime(state *State) time.Duration {
-	return (2 * retryJitterPerNode * time.Duration(len(state.Members))).Truncate(time.Second)
-}
 
 // getSearchAllowance returns the time by which node's heartbeat timeout is extended. A node that has failed a ping
 // is not searching for the leader.
@@ -48,73 +44,73 @@ func (c *controller) getDownTimeout(now time.Duration) time.Duration {
 	if resumedCount >= minResumedCount {
 		return overloadedDownTimeout
 	}
-	return downTimeout
+	return state.DownTimeout
 }
 
-func (c *controller) updateLiveness(state *State, now time.Duration) {
+func (c *controller) updateLiveness(current *state.State, now time.Duration) {
 	for id := range c.nodes {
-		if state.Members[id] == nil {
+		if current.Members[id] == nil {
 			delete(c.nodes, id)
 		}
 	}
-	c.searchTime = getSearchTime(state) + state.getHeartbeatExtension()
+	c.searchTime = state.GetSearchTime(current) + current.GetHeartbeatExtension()
 	hasFailed, timeout := map[model.NodeID]bool{}, c.getDownTimeout(now)
-	for id, member := range state.Members {
+	for id, member := range current.Members {
 		node := c.observeNode(member.Process, now)
 		isDown, allowance := member.IsDown, c.getSearchAllowance(node)
 		// A node that gets no responses has no lease, and learns of no work.
 		isSilent := now-node.lastSeenAt > timeout+allowance || now-node.updatedAt > overloadedDownTimeout+allowance
 		if isSilent && now >= c.detectsFailuresFrom+allowance {
 			isDown = true
-		} else if node.hasReported && now-node.lastSeenAt <= downTimeout {
-			isDown = node.isStopped || node.status.IsDiskFailed || isDown && now-node.updatedAt > downTimeout
+		} else if node.hasReported && now-node.lastSeenAt <= state.DownTimeout {
+			isDown = node.isStopped || node.status.IsDiskFailed || isDown && now-node.updatedAt > state.DownTimeout
 		}
 		if isDown {
 			hasFailed[id] = true
 		}
 	}
-	c.updateEvictions(state, hasFailed, now)
-	for id, member := range state.Members {
-		isDown := hasFailed[id] || state.Evictions[id] != nil
+	c.updateEvictions(current, hasFailed, now)
+	for id, member := range current.Members {
+		isDown := hasFailed[id] || current.Evictions[id] != nil
 		if !isDown {
 			c.nodes[id].lastLiveAt = now
 		}
 		if isDown != member.IsDown {
 			c.logger.Info("member liveness changed", "member", id, "is_down", isDown)
-			state.editMember(id).IsDown = isDown
+			current.EditMember(id).IsDown = isDown
 		}
 	}
 }
 
 // listOverdueMembers returns the live members that may have failed, or may be searching for the leader.
-func (c *controller) listOverdueMembers(state *State, now time.Duration) (overdue []*Member) {
+func (c *controller) listOverdueMembers(current *state.State, now time.Duration) (overdue []*state.Member) {
 	if c.searchTime == 0 {
 		return nil
 	}
 	// A new leader's predecessor has probably failed, and need not wait until the other members have found the leader.
-	var silentVoters []*Member
-	maxAge := overdueHeartbeatAge + state.getHeartbeatExtension()
+	var silentVoters []*state.Member
+	maxAge := overdueHeartbeatAge + current.GetHeartbeatExtension()
 	for id, node := range c.nodes {
-		switch member := state.Members[id]; {
-		case !member.isLive():
-		case !node.hasReported && slices.Contains(state.MetadataGroup.Voters, id):
+		switch member := current.Members[id]; {
+		case !member.IsLive():
+		case !node.hasReported && slices.Contains(current.MetadataGroup.Voters, id):
 			silentVoters = append(silentVoters, member)
 		case now-node.lastSeenAt > maxAge:
 			overdue = append(overdue, member)
 		}
 	}
-	if len(overdue) > len(state.Members)/overdueDivisor {
+	if len(overdue) > len(current.Members)/overdueDivisor {
 		return silentVoters
 	}
 	return append(overdue, silentVoters...)
 }
 
 // pingOverdueMembers records in the background which overdue members fail a ping. The caller must hold l.mutex.
-func (l *leader) pingOverdueMembers(ctx context.Context, state *State, now time.Duration) {
-	for _, member := range l.controller.listOverdueMembers(state, now) {
+func (l *leader) pingOverdueMembers(ctx context.Context, current *state.State, now time.Duration) {
+	for _, member := range l.controller.listOverdueMembers(current, now) {
 		node := l.controller.nodes[member.Process.Node]
 		go func() {
-			if len(l.pingMembers(ctx, []*Member{member}, leaderCallTimeout)) == 0 {
+			if len(l.pingMembers(ctx, []*state.Member{member}, state.LeaderCallTimeout)) == 0 {
 				l.mutex.Lock()
 				defer l.mutex.Unlock()
 				node.failedPingAt = max(node.failedPingAt, now)
@@ -124,6 +120,6 @@ func (l *leader) pingOverdueMembers(ctx context.Context, state *State, now time.
 }
 
 // isDeparting reports whether the replicas and stream copies of member must be recreated elsewhere.
-func (c *controller) isDeparting(member *Member, now time.Duration) bool {
+func (c *controller) isDeparting(member *state.Member, now time.Duration) bool {
 	return member.IsDraining || now-c.nodes[member.Process.Node].lastLiveAt > replacementDelay
 }

@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 )
 
 func TestSilentOwnerStaysAssignedAndTakesItsPartitionsBack(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	expected := slices.Clone(loop.state.Partitions)
 	loop.dropHeartbeats("node2")
 	loop.runSteps(10)
@@ -25,7 +28,7 @@ func TestSilentOwnerStaysAssignedAndTakesItsPartitionsBack(t *testing.T) {
 
 func TestFalseSuspicionsExtendTheHeartbeatTimeout(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	countStepsUntilDown := func() (stepCount int) {
 		defer loop.dropHeartbeats()
 		for loop.dropHeartbeats("node3", "node4"); !loop.state.Members["node3"].IsDown; stepCount++ {
@@ -42,7 +45,7 @@ func TestFalseSuspicionsExtendTheHeartbeatTimeout(t *testing.T) {
 
 func TestLargeClusterToleratesMissedFrontierSteps(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 150))
+	loop := startControlLoop(t, statetest.NewState(t, 150))
 	loop.runSteps(40)
 	owner := loop.state.Partitions[0].Owner
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
@@ -59,7 +62,7 @@ func TestLargeClusterToleratesMissedFrontierSteps(t *testing.T) {
 
 func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 1000))
+	loop := startControlLoop(t, statetest.NewState(t, 1000))
 	loop.runSteps(3)
 	loop.dropHeartbeats("node500", "node501", "node502")
 	loop.runSteps(3)
@@ -73,7 +76,7 @@ func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
 	require.False(t, loop.state.Members["node501"].IsDown)
 	loop.dropHeartbeats("node500")
 	loop.runSteps(1)
-	require.Equal(t, downTimeout, loop.controller.getDownTimeout(loop.now))
+	require.Equal(t, state.DownTimeout, loop.controller.getDownTimeout(loop.now))
 
 	loop.editHeartbeat = func(*heartbeatRequest) bool { return false }
 	loop.runSteps(3)
@@ -82,7 +85,7 @@ func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
 
 func TestLongerTimeoutDoesNotMarkASilentMemberUp(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 6))
+	loop := startControlLoop(t, statetest.NewState(t, 6))
 	loop.dropHeartbeats("node3", "node4", "node5")
 	loop.runSteps(4)
 	loop.dropHeartbeats("node5")
@@ -93,14 +96,14 @@ func TestLongerTimeoutDoesNotMarkASilentMemberUp(t *testing.T) {
 
 func TestLargeClusterDetectsFailuresAroundALeaderChange(t *testing.T) {
 	t.Parallel()
-	runClusterTest(t, relayClusterSize, func(c *testCluster) {
+	runClusterTest(t, state.RelayClusterSize, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
 		leader, others := c.findLeader()
 		for index, failed := range []*testNode{others[50], leader, others[60]} {
 			c.crashNodes(failed)
 			time.Sleep(10 * time.Second)
-			down := slices.DeleteFunc(others[70].GetState().listMembers(), (*Member).isLive)
+			down := slices.DeleteFunc(others[70].GetState().ListMembers(), (*state.Member).IsLive)
 			require.Len(c, down, index+1)
 			require.True(c, others[70].GetState().Members[failed.getID()].IsDown)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -32,7 +33,7 @@ type location struct {
 }
 
 // isAheadOf reports whether the directory has joined as node in a version that state lacks.
-func (l *location) isAheadOf(state *State, node model.NodeID) bool {
+func (l *location) isAheadOf(state *state.State, node model.NodeID) bool {
 	member := state.Members[node]
 	if member == nil {
 		return !l.MayBeUnlisted
@@ -47,7 +48,7 @@ func (s *Service) hasMoved() bool { return s.startLocation.Address != s.config.S
 
 // getCurrentLocation returns the location of this process in the cluster of record.
 func (s *Service) getCurrentLocation(record *clusterRecord, incarnationID uint64) location {
-	peers := slices.Concat(s.config.Seeds, listAddresses(record.Members))
+	peers := slices.Concat(s.config.Seeds, state.ListAddresses(record.Members))
 	slices.Sort(peers)
 	return location{IncarnationID: incarnationID, Address: s.config.Self.Address, Peers: slices.Compact(peers)}
 }
@@ -74,7 +75,7 @@ func (s *Service) storeExitLocation(cause error) {
 	if removal, isRemoval := errors.AsType[*RemovalError](cause); isRemoval {
 		stored.DivergedFrom = removal.record
 		s.storeLocation(stored)
-	} else if isClosed(s.joined) && (errors.Is(cause, errOutdatedGroup) || errors.Is(cause, ErrSuperseded)) {
+	} else if isClosed(s.joined) && (errors.Is(cause, errOutdatedGroup) || errors.Is(cause, state.ErrSuperseded)) {
 		// The cluster may lack this process's registration, which must not stop the next start.
 		stored.JoinedVersion, stored.ReplacedRunIDs = s.GetState().Version, nil
 		s.storeLocation(stored)
@@ -90,18 +91,18 @@ func (s *Service) storeLocation(current location) {
 
 // checkUnlistedDirectory returns an error if this directory has joined the cluster, although state lacks that
 // registration. Its replicas are then from a history that the cluster lacks, and would replace the current ones.
-func (s *Service) checkUnlistedDirectory(ctx context.Context, state *State) (mayJoin bool, err error) {
+func (s *Service) checkUnlistedDirectory(ctx context.Context, current *state.State) (mayJoin bool, err error) {
 	switch {
-	case !s.startLocation.isAheadOf(state, s.config.Self.Process.Node):
+	case !s.startLocation.isAheadOf(current, s.config.Self.Process.Node):
 		return true, nil
 	case s.confirmedVersion == 0:
 		// state may be from a deposed leader, which cannot commit the operation.
-		ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+		ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout)
 		defer cancel()
 		if response, err := s.sendOperation(ctx, operation{RunControlStep: true}); err == nil {
 			s.confirmedVersion = response.Version
 		}
-	case state.Version >= s.confirmedVersion:
+	case current.Version >= s.confirmedVersion:
 		err = errUnlistedDirectory
 	}
 	return false, err

@@ -7,11 +7,12 @@ import (
 	"sync"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 )
 
 const (
-	// checkpointEntryCount is the number of stored entries that one snapshot entry replaces.
-	checkpointEntryCount = 256
+	// snapshotEntryCount is the number of stored entries that one snapshot entry replaces.
+	snapshotEntryCount = 256
 	// maxHistoryCount and maxHistoryBytes bound the deltas kept for nodes that are behind.
 	maxHistoryCount = 1024
 	maxHistoryBytes = 8 << 20
@@ -34,7 +35,7 @@ type entry struct {
 // entry and the later entries, keyed by sequence number.
 type machine struct {
 	mutex    sync.Mutex
-	state    *State
+	state    *state.State
 	counters counterTable
 	// streamEnds includes the streams that were sealed since the last snapshot entry.
 	streamEnds streamEnds
@@ -51,7 +52,7 @@ type machine struct {
 }
 
 func newMachine() *machine {
-	return &machine{state: &State{}, counters: counterTable{}, streamEnds: streamEnds{}}
+	return &machine{state: &state.State{}, counters: counterTable{}, streamEnds: streamEnds{}}
 }
 
 // NewMachine implements consensus.MachineFactory.
@@ -61,7 +62,7 @@ func (*machine) NewMachine() consensus.StateMachine { return newMachine() }
 func (m *machine) Load(reader *consensus.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.counters, m.hasLoss, m.entryCount = &State{}, counterTable{}, false, 0
+	m.state, m.counters, m.hasLoss, m.entryCount = &state.State{}, counterTable{}, false, 0
 	clear(m.streamEnds)
 	m.clearHistory()
 	err := reader.Scan(nil, nil, func(_, value []byte) (bool, error) {
@@ -79,14 +80,14 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if isApplied, err := m.applyEntry(command); !isApplied {
 		return false, err
 	}
-	if m.entryCount >= checkpointEntryCount {
+	if m.entryCount >= snapshotEntryCount {
 		batch.DeleteRange(getEntryKey(0), nil)
 		m.entryCount = 0
 		m.streamEnds.deleteSealed(m.state)
-		checkpoint := &entry{
+		snapshot := &entry{
 			Delta: encodeStoredSnapshot(m.state), Counters: m.counters, StreamEnds: m.streamEnds, IsLoss: m.hasLoss,
 		}
-		command = encodeVersioned(m.state.FormatVersion, checkpoint)
+		command = state.EncodeVersioned(m.state.FormatVersion, snapshot)
 	}
 	batch.Set(getEntryKey(m.entryCount), command)
 	m.entryCount++
@@ -95,7 +96,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 
 // ApplyLoss implements consensus.StateMachine.
 func (m *machine) ApplyLoss(batch *consensus.Batch) error {
-	_, err := m.Apply(batch, encodeVersioned(m.getState().FormatVersion, &entry{IsLoss: true}))
+	_, err := m.Apply(batch, state.EncodeVersioned(m.getState().FormatVersion, &entry{IsLoss: true}))
 	return err
 }
 
@@ -108,11 +109,11 @@ func getEntryKey(sequenceNumber uint32) []byte {
 
 func (m *machine) applyEntry(encoded []byte) (isApplied bool, err error) {
 	var decoded entry
-	if err := decodeVersioned(encoded, &decoded); err != nil {
+	if err := state.DecodeVersioned(encoded, &decoded); err != nil {
 		return false, err
 	}
 	if decoded.Delta != nil {
-		next, err := applyDeltas(m.state, decoded.Delta)
+		next, err := state.ApplyDeltas(m.state, decoded.Delta)
 		if err != nil || next == m.state {
 			return false, err
 		}
@@ -141,7 +142,7 @@ func (m *machine) appendHistory(encodedDelta []byte) {
 
 func (m *machine) clearHistory() { m.history, m.historyBytes, m.snapshot = nil, 0, nil }
 
-func (m *machine) getState() *State {
+func (m *machine) getState() *state.State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state
@@ -171,7 +172,7 @@ func (m *machine) listDeltas(version uint64) [][]byte {
 		return slices.Clone(m.history[version-oldestBase:])
 	}
 	if m.snapshot == nil || m.snapshotVersion < oldestBase || m.snapshotVersion+maxSnapshotAge < m.state.Version {
-		m.snapshot, m.snapshotVersion = encodeSnapshot(m.state), m.state.Version
+		m.snapshot, m.snapshotVersion = state.EncodeSnapshot(m.state), m.state.Version
 	}
 	return append([][]byte{m.snapshot}, m.history[m.snapshotVersion-oldestBase:]...)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -14,7 +15,7 @@ import (
 const maxRemovedCount = 1024
 
 type registration struct {
-	Member Member
+	Member state.Member
 	// Replaces is the run ID that the caller saw registered. It keeps a delayed request of an
 	// earlier process from superseding a later one.
 	Replaces uint64
@@ -43,48 +44,48 @@ func (s *Service) RemoveNode(ctx context.Context, node model.NodeID) error {
 		// A node can learn of its removal from a record, and then never has a state without itself.
 		return notify.Wait(ctx, s.removed)
 	}
-	return s.waitForState(ctx, func(state *State) bool { return state.Members[node] == nil })
+	return s.waitForState(ctx, func(state *state.State) bool { return state.Members[node] == nil })
 }
 
-func (s *State) registerMember(request *registration) error {
+func registerMember(current *state.State, request *registration) error {
 	member := request.Member
 	node := member.Process.Node
-	if slices.Contains(s.Removed, member.getReplica()) {
-		return ErrRemoved
+	if slices.Contains(current.Removed, member.GetReplica()) {
+		return state.ErrRemoved
 	}
-	if latest := resolveFormat(request.LatestFormat); latest < s.FormatVersion {
+	if latest := state.ResolveFormat(request.LatestFormat); latest < current.FormatVersion {
 		return fmt.Errorf("the cluster has format version %d, but node %q supports versions up to %d",
-			s.FormatVersion, node, latest)
+			current.FormatVersion, node, latest)
 	}
-	if previous := s.Members[node]; previous != nil {
+	if previous := current.Members[node]; previous != nil {
 		if previous.Process == member.Process {
 			return nil
 		}
 		if previous.Process.RunID != request.Replaces {
-			return ErrSuperseded
+			return state.ErrSuperseded
 		}
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
 		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
-		member.IsDown = s.Evictions[node] != nil
+		member.IsDown = current.Evictions[node] != nil
 		if member.IncarnationID == 0 && member.Address == previous.Address { // A node of format version 5 does not set it.
 			member.IncarnationID = previous.IncarnationID
 		}
-		for id := range s.Streams {
-			s.setCopyConfirmed(id, node, false)
-			s.resetTailHolder(id, node)
+		for id := range current.Streams {
+			setCopyConfirmed(current, id, node, false)
+			resetTailHolder(current, id, node)
 		}
 	}
-	s.Members[node] = &member
+	current.Members[node] = &member
 	return nil
 }
 
-func (s *State) setDraining(change *drainChange) error {
-	if s.Members[change.Node] == nil {
+func setDraining(current *state.State, change *drainChange) error {
+	if current.Members[change.Node] == nil {
 		return newUnknownNodeError(change.Node)
 	}
 	remainingCount := 0
 	var down []model.NodeID
-	for node, member := range s.Members {
+	for node, member := range current.Members {
 		switch {
 		case node == change.Node || member.IsDraining:
 		case member.IsDown:
@@ -93,86 +94,88 @@ func (s *State) setDraining(change *drainChange) error {
 			remainingCount++
 		}
 	}
-	if change.IsDraining && remainingCount < groupSize {
+	if change.IsDraining && remainingCount < state.GroupSize {
 		remedy := "add a node first"
 		if len(down) > 0 {
-			remedy += fmt.Sprintf(", or restart nodes %v, which are down", sortNodes(down))
+			remedy += fmt.Sprintf(", or restart nodes %v, which are down", state.SortNodes(down))
 		}
 		return fmt.Errorf("draining node %q would leave %d nodes, and the minimum is %d: %s",
-			change.Node, remainingCount, groupSize, remedy)
+			change.Node, remainingCount, state.GroupSize, remedy)
 	}
-	s.markDraining(change.Node, change.IsDraining)
+	markDraining(current, change.Node, change.IsDraining)
 	return nil
 }
 
-func (s *State) markDraining(node model.NodeID, isDraining bool) {
-	if s.Members[node].IsDraining != isDraining {
-		member := s.editMember(node)
-		member.IsDraining, member.IsLeaving, member.LastStreamBeforeDrain = isDraining, false, s.LastStreamID
+func markDraining(state *state.State, node model.NodeID, isDraining bool) {
+	if state.Members[node].IsDraining != isDraining {
+		member := state.EditMember(node)
+		member.IsDraining, member.IsLeaving, member.LastStreamBeforeDrain = isDraining, false, state.LastStreamID
 	}
 }
 
-func (s *State) removeDrainedNode(node model.NodeID) error {
-	member := s.Members[node]
+func removeDrainedNode(current *state.State, node model.NodeID) error {
+	member := current.Members[node]
 	if member == nil {
-		return s.checkNodesKnown(node)
+		return checkNodesKnown(current, node)
 	}
-	if member.isActive() {
+	if member.IsActive() {
 		return fmt.Errorf("node %q is active: drain it first", node)
 	}
-	if load := s.countLoads()[node]; !load.isDrained() {
+	if load := countLoads(current)[node]; !load.isDrained() {
 		return fmt.Errorf("node %q still holds %d partitions, %d checkpoints, %d Raft replicas and %d streams: "+
 			"wait until it is drained, or declare it lost",
 			node, load.partitionCount, load.checkpointCount, load.replicaCount, load.streamCount)
 	}
-	remaining := slices.DeleteFunc(s.listMembers(), func(other *Member) bool { return other == member || other.IsLeaving })
-	if len(remaining) < groupSize && !member.IsLeaving {
+	remaining := slices.DeleteFunc(current.ListMembers(), func(other *state.Member) bool {
+		return other == member || other.IsLeaving
+	})
+	if len(remaining) < state.GroupSize && !member.IsLeaving {
 		return fmt.Errorf("removing node %q would leave %d nodes, and the minimum is %d: undrain it, or add a node first",
-			node, len(remaining), groupSize)
+			node, len(remaining), state.GroupSize)
 	}
-	member = s.editMember(node)
+	member = current.EditMember(node)
 	member.IsDraining, member.IsLeaving = true, true
 	return nil
 }
 
 // deleteLeavingMembers completes the removal of the nodes that hold nothing and have closed their ports.
-func (c *controller) deleteLeavingMembers(state *State) {
-	countLoads := sync.OnceValue(state.countLoads)
+func (c *controller) deleteLeavingMembers(state *state.State) {
+	getLoads := sync.OnceValue(func() map[model.NodeID]*nodeLoad { return countLoads(state) })
 	for node, member := range state.Members {
-		isReceiving := member.isLive() && !c.nodes[node].status.HasClosedPorts
-		if member.IsLeaving && !isReceiving && countLoads()[node].isEmpty() {
-			state.deleteMember(node)
+		isReceiving := member.IsLive() && !c.nodes[node].status.HasClosedPorts
+		if member.IsLeaving && !isReceiving && getLoads()[node].isEmpty() {
+			deleteMember(state, node)
 		}
 	}
 }
 
-func (s *State) declareLost(nodes []model.NodeID) error {
-	if err := s.checkNodesKnown(nodes...); err != nil {
+func declareLost(state *state.State, nodes []model.NodeID) error {
+	if err := checkNodesKnown(state, nodes...); err != nil {
 		return err
 	}
 	for _, node := range nodes {
-		if s.Members[node] != nil {
-			s.removeLostCopies(node)
-			s.deleteMember(node)
+		if state.Members[node] != nil {
+			removeLostCopies(state, node)
+			deleteMember(state, node)
 		}
 	}
-	for _, group := range s.Shards {
+	for _, group := range state.Shards {
 		if len(group.Voters) == 0 && len(group.Founders) > 0 {
 			// The shard restarts empty, without the records of any earlier bucket.
-			s.Losses = []model.TimeRange{{From: s.Settings.Origin, To: s.Time.Add(s.Settings.EpochLength)}}
+			state.Losses = []model.TimeRange{{From: state.Settings.Origin, To: state.Time.Add(state.Settings.EpochLength)}}
 		}
 	}
 	return nil
 }
 
-func (s *State) deleteMember(node model.NodeID) {
-	s.Removed = append(slices.Clip(s.Removed), s.Members[node].getReplica())
-	s.Removed = s.Removed[max(0, len(s.Removed)-maxRemovedCount):]
-	delete(s.Members, node)
-	delete(s.Evictions, node)
-	s.removeCheckpointCopies(node)
-	for _, group := range s.iterateGroups {
-		group.Desired, group.Voters = excludeNode(group.Desired, node), excludeNode(group.Voters, node)
+func deleteMember(current *state.State, node model.NodeID) {
+	current.Removed = append(slices.Clip(current.Removed), current.Members[node].GetReplica())
+	current.Removed = current.Removed[max(0, len(current.Removed)-maxRemovedCount):]
+	delete(current.Members, node)
+	delete(current.Evictions, node)
+	removeCheckpointCopies(current, node)
+	for _, group := range current.IterateGroups {
+		group.Desired, group.Voters = state.ExcludeNode(group.Desired, node), state.ExcludeNode(group.Voters, node)
 		if group.Leader == node {
 			group.Leader = ""
 		}
@@ -180,9 +183,11 @@ func (s *State) deleteMember(node model.NodeID) {
 }
 
 // checkNodesKnown accepts members and removed nodes, so that a repeated removal succeeds.
-func (s *State) checkNodesKnown(nodes ...model.NodeID) error {
+func checkNodesKnown(current *state.State, nodes ...model.NodeID) error {
 	for _, node := range nodes {
-		if s.Members[node] == nil && !slices.ContainsFunc(s.Removed, func(r Replica) bool { return r.Node == node }) {
+		if current.Members[node] == nil && !slices.ContainsFunc(current.Removed, func(r state.Replica) bool {
+			return r.Node == node
+		}) {
 			return newUnknownNodeError(node)
 		}
 	}
@@ -191,11 +196,6 @@ func (s *State) checkNodesKnown(nodes ...model.NodeID) error {
 
 func newUnknownNodeError(node model.NodeID) error {
 	return fmt.Errorf("node %q is not a member of the cluster", node)
-}
-
-// excludeNode returns a copy of nodes without excluded.
-func excludeNode(nodes []model.NodeID, excluded model.NodeID) []model.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return node == excluded })
 }
 
 // nodeLoad counts the work that the state assigns to one node.
@@ -212,38 +212,38 @@ func (l *nodeLoad) isDrained() bool {
 func (l *nodeLoad) isEmpty() bool { return l.isDrained() && l.streamCount == 0 }
 
 // countLoads returns the load of every member.
-func (s *State) countLoads() map[model.NodeID]*nodeLoad {
-	loads := make(map[model.NodeID]*nodeLoad, len(s.Members))
+func countLoads(state *state.State) map[model.NodeID]*nodeLoad {
+	loads := make(map[model.NodeID]*nodeLoad, len(state.Members))
 	getLoad := func(node model.NodeID) *nodeLoad {
 		if loads[node] == nil {
 			loads[node] = &nodeLoad{}
 		}
 		return loads[node]
 	}
-	for node := range s.Members {
+	for node := range state.Members {
 		getLoad(node)
 	}
-	for _, assignment := range s.Partitions {
+	for _, assignment := range state.Partitions {
 		getLoad(assignment.Owner).partitionCount++
-		if s.Members[assignment.Successor].isLive() {
+		if state.Members[assignment.Successor].IsLive() {
 			getLoad(assignment.Successor).partitionCount++
 		}
 	}
-	for _, copies := range s.Checkpoints {
+	for _, copies := range state.Checkpoints {
 		for _, node := range copies.Holders {
 			getLoad(node).checkpointCount++
 		}
 	}
-	for _, group := range s.iterateGroups {
+	for _, group := range state.IterateGroups {
 		getLoad(group.Leader).leaderCount++
-		for _, node := range group.listNodes() {
+		for _, node := range group.ListNodes() {
 			getLoad(node).replicaCount++
 		}
 	}
-	for _, stream := range s.Streams {
+	for _, stream := range state.Streams {
 		for _, streamCopy := range stream.Copies {
 			getLoad(streamCopy.Node).streamCount++
-			holder := s.Members[streamCopy.Node]
+			holder := state.Members[streamCopy.Node]
 			if holder.IsDraining && stream.Writer.Node == streamCopy.Node && stream.ID > holder.LastStreamBeforeDrain {
 				getLoad(streamCopy.Node).drainStreamCount++
 			}
@@ -251,6 +251,3 @@ func (s *State) countLoads() map[model.NodeID]*nodeLoad {
 	}
 	return loads
 }
-
-// sortNodes returns a sorted copy of nodes.
-func sortNodes(nodes []model.NodeID) []model.NodeID { return slices.Sorted(slices.Values(nodes)) }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -48,7 +49,7 @@ func (e *moveEvidence) isMajority(voters []model.NodeID) bool {
 // waitForMove runs phaseMoving.
 func (s *Service) waitForMove(ctx context.Context) error {
 	loggedAt := time.Now()
-	for delay := retryDelay; ; delay = min(2*delay, rediscoveryInterval) {
+	for delay := state.RetryDelay; ; delay = min(2*delay, rediscoveryInterval) {
 		responses := s.runDiscoveryRound(ctx)
 		if err := s.checkSeedIncarnation(responses); err != nil {
 			return err
@@ -79,11 +80,12 @@ func (s *Service) collectMoveEvidence(ctx context.Context, responses []*discover
 		return r.Self.Process == s.config.Self.Process
 	})
 	evidence.record = findNewestRecord(append(slices.Clip(evidence.peers), &discoverResponse{Record: s.record.Load()}))
-	voters := evidence.record.buildState().lookUpMembers(evidence.record.MetadataGroup.Voters)
-	isSilent := callEach(ctx, voters, peerCallTimeout, func(ctx context.Context, voter *Member) (*bool, error) {
-		_, isSilent := s.identifyAddress(ctx, voter.Address)
-		return &isSilent, nil
-	})
+	voters := evidence.record.buildState().LookUpMembers(evidence.record.MetadataGroup.Voters)
+	isSilent := callEach(ctx, voters, state.PeerCallTimeout,
+		func(ctx context.Context, voter *state.Member) (*bool, error) {
+			_, isSilent := s.identifyAddress(ctx, voter.Address)
+			return &isSilent, nil
+		})
 	for index, voter := range voters {
 		if *isSilent[index] {
 			evidence.silentVoters = append(evidence.silentVoters, voter.Process.Node)
@@ -100,7 +102,7 @@ func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) 
 		if err != nil {
 			return err.Error()
 		}
-		if registered.isLive() && registered.Address != s.config.Self.Address {
+		if registered.IsLive() && registered.Address != s.config.Self.Address {
 			return fmt.Sprintf("the leader has not marked the process at %s as down", registered.Address)
 		}
 		return ""
@@ -152,14 +154,14 @@ func (s *Service) listMissingVoters(evidence *moveEvidence) []model.NodeID {
 }
 
 // fetchSnapshot returns the state of member, which may belong to another incarnation of this node's cluster.
-func (s *Service) fetchSnapshot(ctx context.Context, member *Member) (*State, error) {
+func (s *Service) fetchSnapshot(ctx context.Context, member *state.Member) (*state.State, error) {
 	method := snapshotMethod
 	method.IsAnonymous = true
 	response, err := method.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, member.GetPeer(), &transport.Empty{})
 	if err != nil {
 		return nil, err
 	}
-	state, err := applyDeltas(&State{}, response.Snapshot)
+	state, err := state.ApplyDeltas(&state.State{}, response.Snapshot)
 	if record := s.record.Load(); err == nil && record != nil && state.ClusterID != record.Configuration.ClusterID {
 		return nil, fmt.Errorf("node %q has no state of this cluster", member.Process.Node)
 	}
@@ -167,7 +169,7 @@ func (s *Service) fetchSnapshot(ctx context.Context, member *Member) (*State, er
 }
 
 // fetchRegistration returns this node's entry in the state of member, or nil.
-func (s *Service) fetchRegistration(ctx context.Context, member *Member) (*Member, error) {
+func (s *Service) fetchRegistration(ctx context.Context, member *state.Member) (*state.Member, error) {
 	state, err := s.fetchSnapshot(ctx, member)
 	if err != nil {
 		return nil, err
@@ -175,10 +177,11 @@ func (s *Service) fetchRegistration(ctx context.Context, member *Member) (*Membe
 	return state.Members[s.config.Self.Process.Node], nil
 }
 
-// identifyAddress returns the response of the node at address, or nil. isSilent is false if it shows what runs there.
+// identifyAddress returns the response of the node at address, or nil. IsSilent is false if it shows what runs there.
 func (s *Service) identifyAddress(ctx context.Context, address string) (response *discoverResponse, isSilent bool) {
 	peer := transport.Peer{Address: address}
-	response, err := identifyMethod.CallWithTimeout(ctx, peerCallTimeout, s.config.Transport, peer, &discoverRequest{})
+	response, err := identifyMethod.CallWithTimeout(ctx, state.PeerCallTimeout, s.config.Transport, peer,
+		&discoverRequest{})
 	return response, err != nil && !errors.Is(err, syscall.ECONNREFUSED)
 }
 
@@ -195,7 +198,7 @@ func (s *Service) checkNotRunningAt(ctx context.Context, address string) (isSile
 }
 
 func (s *Service) isFromOriginal(response *discoverResponse) bool {
-	return response.Self.getReplica() == s.config.Self.getReplica() && response.Self.Process != s.config.Self.Process &&
+	return response.Self.GetReplica() == s.config.Self.GetReplica() && response.Self.Process != s.config.Self.Process &&
 		response.Record != nil && response.getIncarnationID() == s.getIncarnationID()
 }
 
@@ -207,14 +210,16 @@ func newCopyError(original *discoverResponse) error {
 
 // checkPredecessor returns an error if previous, the process of this node in state, runs on the original of this
 // directory. isFenced is false while that is possible and the leader has not marked it down.
-func (s *Service) checkPredecessor(ctx context.Context, state *State, previous *Member) (isFenced bool, err error) {
-	if previous.getReplica() != s.config.Self.getReplica() || state.getIncarnationID(previous) != s.getIncarnationID() {
+func (s *Service) checkPredecessor(
+	ctx context.Context, state *state.State, previous *state.Member,
+) (isFenced bool, err error) {
+	if previous.GetReplica() != s.config.Self.GetReplica() || getIncarnationID(state, previous) != s.getIncarnationID() {
 		return true, nil
 	}
 	isSilent, err := s.checkNotRunningAt(ctx, previous.Address)
 	return !isSilent || previous.IsDown, err
 }
 
-func (s *Service) identifyMember(ctx context.Context, member *Member) (*discoverResponse, error) {
+func (s *Service) identifyMember(ctx context.Context, member *state.Member) (*discoverResponse, error) {
 	return identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
 }

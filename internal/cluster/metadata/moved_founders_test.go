@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/state"
 )
 
 // addCopySeeds makes the directories know the addresses at which the moved seeds answer, as host names do.
@@ -49,7 +51,7 @@ func TestVotersOutsideUnchangedSeedsMoveWithTheFounders(t *testing.T) {
 
 func TestMovedClusterStartsWithOneEmptyFounder(t *testing.T) {
 	t.Parallel()
-	for emptyIndex := range groupSize {
+	for emptyIndex := range state.GroupSize {
 		runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
 			c.addCopySeeds()
 			clusterID := nodes[0].GetState().ClusterID

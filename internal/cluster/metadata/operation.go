@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -35,61 +36,61 @@ type operation struct {
 
 	// OpenStream names the follower.
 	OpenStream     *model.Process    `cbor:",omitempty"`
-	SealStream     *Seal             `cbor:",omitempty"`
+	SealStream     *state.Seal       `cbor:",omitempty"`
 	ConfirmCopy    *model.StreamID   `cbor:",omitempty"`
 	ConfirmTail    *model.StreamID   `cbor:",omitempty"`
 	TruncateExtent *extentTruncation `cbor:",omitempty"`
 
-	DiscardCheckpoints *CheckpointVersion `cbor:",omitempty"`
+	DiscardCheckpoints *state.CheckpointVersion `cbor:",omitempty"`
 
 	// commitsCounters is set only by the leader itself. Every proposal includes the counters.
 	commitsCounters bool
 }
 
 // applyTo executes the operation on a cloned state. After an error the state is unchanged.
-func (o *operation) applyTo(state *State, response *operationResponse) (err error) {
+func (o *operation) applyTo(state *state.State, response *operationResponse) (err error) {
 	switch {
 	case o.RunControlStep, o.commitsCounters:
 		return nil
 	case o.Register != nil:
-		return state.registerMember(o.Register)
+		return registerMember(state, o.Register)
 	case o.SetDraining != nil:
-		return state.setDraining(o.SetDraining)
+		return setDraining(state, o.SetDraining)
 	case o.RemoveNode != nil:
-		return state.removeDrainedNode(*o.RemoveNode)
+		return removeDrainedNode(state, *o.RemoveNode)
 	case o.DeclareLost != nil:
-		return state.declareLost(o.DeclareLost)
+		return declareLost(state, o.DeclareLost)
 	case o.SetLimits != nil:
-		return state.setLimits(*o.SetLimits)
+		return setLimits(state, *o.SetLimits)
 	case o.AddRefusal != nil:
-		state.addRefusal(state, *o.AddRefusal)
+		addRefusal(state, state, *o.AddRefusal)
 		return nil
 	case o.SetServiceLimit != nil:
-		return state.setServiceLimit(o.SetServiceLimit)
+		return setServiceLimit(state, o.SetServiceLimit)
 	case o.ChangeIdentity != nil:
-		response.Rules, err = state.changeIdentity(o.ChangeIdentity)
+		response.Rules, err = changeIdentity(state, o.ChangeIdentity)
 		return err
 	case !state.IsRegistered(o.Caller):
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
 	case o.AddLoss != nil:
-		state.addLossRange(*o.AddLoss)
+		state.AddLossRange(*o.AddLoss)
 		return nil
 	case o.OpenStream != nil:
-		response.Stream, err = state.openStream(o.Caller, *o.OpenStream)
+		response.Stream, err = openStream(state, o.Caller, *o.OpenStream)
 		return err
 	case o.SealStream != nil:
-		state.sealStream(o.SealStream)
+		sealStream(state, o.SealStream)
 		return nil
 	case o.ConfirmCopy != nil:
-		state.setCopyConfirmed(*o.ConfirmCopy, o.Caller.Node, true)
+		setCopyConfirmed(state, *o.ConfirmCopy, o.Caller.Node, true)
 		return nil
 	case o.ConfirmTail != nil:
-		state.confirmTail(*o.ConfirmTail, o.Caller.Node)
+		confirmTail(state, *o.ConfirmTail, o.Caller.Node)
 		return nil
 	case o.TruncateExtent != nil:
-		return state.truncateExtent(o.TruncateExtent)
+		return truncateExtent(state, o.TruncateExtent)
 	case o.DiscardCheckpoints != nil:
-		state.discardCheckpoints(*o.DiscardCheckpoints)
+		discardCheckpoints(state, *o.DiscardCheckpoints)
 		return nil
 	default:
 		return errors.New("the metadata leader does not support this operation")
@@ -98,8 +99,8 @@ func (o *operation) applyTo(state *State, response *operationResponse) (err erro
 
 func (s *Service) sendOperation(ctx context.Context, request operation) (*operationResponse, error) {
 	// In a large cluster only heartbeats search for the leader, so that the replicas have the CPU time to elect one.
-	if err := s.waitForState(ctx, func(state *State) bool {
-		return len(state.Members) < largeClusterSize || s.hasLeaderContact()
+	if err := s.waitForState(ctx, func(current *state.State) bool {
+		return len(current.Members) < state.LargeClusterSize || s.hasLeaderContact()
 	}); err != nil {
 		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
 	}
@@ -116,7 +117,7 @@ func (s *Service) executeOperation(ctx context.Context, request operation) (*ope
 	if err != nil {
 		return nil, err
 	}
-	if err := s.waitForState(ctx, func(state *State) bool { return state.Version >= response.Version }); err != nil {
+	if err := s.waitForState(ctx, func(state *state.State) bool { return state.Version >= response.Version }); err != nil {
 		return nil, err
 	}
 	if response.Rejection != "" {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -13,14 +15,14 @@ func (l *controlLoop) getProcess(node model.NodeID) model.Process {
 	return l.state.Members[node].Process
 }
 
-func (l *controlLoop) openStream(writer, follower model.NodeID) *Stream {
+func (l *controlLoop) openStream(writer, follower model.NodeID) *state.Stream {
 	return l.requireOperation(operation{Caller: l.getProcess(writer), OpenStream: new(l.getProcess(follower))}).Stream
 }
 
 // addSealedStream adds a stream with one extent and two confirmed copies.
 func (l *controlLoop) addSealedStream(writer, follower model.NodeID) model.StreamID {
 	stream := l.openStream(writer, follower)
-	seal := &Seal{Stream: stream.ID, Extents: []Extent{{Epoch: stream.FirstEpoch, Size: 100}}}
+	seal := &state.Seal{Stream: stream.ID, Extents: []state.Extent{{Epoch: stream.FirstEpoch, Size: 100}}}
 	l.requireOperation(operation{Caller: stream.Writer, SealStream: seal})
 	l.confirmCopy(stream.ID, writer)
 	l.confirmCopy(stream.ID, follower)
@@ -45,28 +47,28 @@ func (l *controlLoop) getConfirmations(id model.StreamID) confirmations {
 
 func TestConfirmingACopyDoesNotResendTheExtents(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	stream := loop.openStream("node0", "node1")
-	seal := &Seal{Stream: stream.ID}
+	seal := &state.Seal{Stream: stream.ID}
 	for epoch := stream.FirstEpoch; len(seal.Extents) < 375; epoch++ {
-		seal.Extents = append(seal.Extents, Extent{Epoch: epoch, Size: 4096})
+		seal.Extents = append(seal.Extents, state.Extent{Epoch: epoch, Size: 4096})
 	}
 	loop.requireOperation(operation{Caller: stream.Writer, SealStream: seal})
-	sealed := loop.state.clone()
+	sealed := loop.state.Clone()
 	loop.confirmCopy(stream.ID, "node0")
 	require.Equal(t, seal.Extents, loop.state.Streams[stream.ID].Extents)
-	require.Less(t, len(encodeDelta(sealed, loop.state)), 500)
+	require.Less(t, len(state.EncodeDelta(sealed, loop.state)), 500)
 }
 
 func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 3)
-	state.Settings.Lookback = time.Second
-	loop := startControlLoop(t, state)
+	current := statetest.NewState(t, 3)
+	current.Settings.Lookback = time.Second
+	loop := startControlLoop(t, current)
 	id := loop.addSealedStream("node0", "node1")
 	stream := loop.state.Streams[id]
 	require.Equal(t, loop.state.Frontier+1, stream.FirstEpoch)
-	loop.requireOperation(operation{Caller: stream.Follower, SealStream: &Seal{Stream: id, MayHaveLostData: true}})
+	loop.requireOperation(operation{Caller: stream.Follower, SealStream: &state.Seal{Stream: id, MayHaveLostData: true}})
 	require.Empty(t, loop.state.Losses)
 	for loop.state.GetIndexWatermark() <= stream.FirstEpoch {
 		require.Equal(t, stream, loop.state.Streams[id])
@@ -77,7 +79,7 @@ func TestFirstSealWinsAndStreamIsKeptUntilWatermark(t *testing.T) {
 
 func TestIndexWatermarkNeverDecreases(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 3)
+	state := statetest.NewState(t, 3)
 	state.Settings.Window, state.Settings.Lookback, state.IndexWatermark = time.Second, 5*time.Second, 0
 	loop := startControlLoop(t, state)
 	loop.omitCheckpoints("node0")
@@ -91,12 +93,12 @@ func TestIndexWatermarkNeverDecreases(t *testing.T) {
 
 func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	id := loop.addSealedStream("node0", "node1")
-	previous, restarted := newTestMember(0), newTestMember(0)
+	previous, restarted := statetest.NewMember(0), statetest.NewMember(0)
 	restarted.Process.RunID = 2
 	loop.requireOperation(operation{Register: newRegistration(*restarted, 1)})
-	loop.requireRejection(operation{Register: newRegistration(*previous, 0)}, ErrSuperseded.Error())
+	loop.requireRejection(operation{Register: newRegistration(*previous, 0)}, state.ErrSuperseded.Error())
 	loop.requireRejection(operation{Caller: previous.Process, ConfirmCopy: &id}, "not the registered process")
 	loop.requireRejection(operation{Caller: loop.getProcess("node1"), OpenStream: &previous.Process}, "follower")
 	require.Equal(t, confirmations{"node0": false, "node1": true}, loop.getConfirmations(id))
@@ -104,7 +106,7 @@ func TestRestartSupersedesProcessAndClearsConfirmation(t *testing.T) {
 
 func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	id := loop.addSealedStream("node0", "node1")
 	loop.dropHeartbeats("node0")
 	loop.runSteps(15)
@@ -118,7 +120,7 @@ func TestSealedStreamIsCopiedAfterReplacementDelay(t *testing.T) {
 
 func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 6))
+	loop := startControlLoop(t, statetest.NewState(t, 6))
 	id := loop.addSealedStream("node0", "node1")
 	loop.requireOperation(operation{SetDraining: &drainChange{"node0", true}})
 	loop.runSteps(50)
@@ -133,16 +135,16 @@ func TestUnresponsiveCopyTargetIsSupplemented(t *testing.T) {
 
 func TestDrainNeedsThreeOtherLiveNodes(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 4).clone()
-	state.editMember("node0").IsDown = true
-	require.ErrorContains(t, state.setDraining(&drainChange{"node3", true}), "[node0]")
-	require.NoError(t, state.setDraining(&drainChange{"node3", false}))
-	require.NoError(t, state.setDraining(&drainChange{"node0", true}))
+	state := statetest.NewState(t, 4).Clone()
+	state.EditMember("node0").IsDown = true
+	require.ErrorContains(t, setDraining(state, &drainChange{"node3", true}), "[node0]")
+	require.NoError(t, setDraining(state, &drainChange{"node3", false}))
+	require.NoError(t, setDraining(state, &drainChange{"node0", true}))
 }
 
 func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	node := model.NodeID("node3")
 	loop.requireRejection(operation{RemoveNode: &node}, "drain it first")
 	loop.requireOperation(operation{SetDraining: &drainChange{node, true}})
@@ -158,12 +160,12 @@ func TestRemovalWaitsForStreamsOpenedDuringDrain(t *testing.T) {
 	loop.runSteps(1)
 	require.NotContains(t, loop.state.Members, node)
 	loop.requireOperation(operation{RemoveNode: &node})
-	loop.requireRejection(operation{Register: newRegistration(*newTestMember(3), 0)}, ErrRemoved.Error())
+	loop.requireRejection(operation{Register: newRegistration(*statetest.NewMember(3), 0)}, state.ErrRemoved.Error())
 }
 
 func TestLongCopyIsNotSupplementedWhileItProgresses(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	id := loop.addSealedStream("node0", "node1")
 	loop.editHeartbeat = func(request *heartbeatRequest) bool {
 		request.Status.CopiedFileCount = int64(min(loop.now, 2*time.Minute) / (10 * time.Second))
@@ -177,7 +179,7 @@ func TestLongCopyIsNotSupplementedWhileItProgresses(t *testing.T) {
 
 func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 5))
+	loop := startControlLoop(t, statetest.NewState(t, 5))
 	sealed := loop.addSealedStream("node0", "node1")
 	sealedEpoch := loop.state.Streams[sealed].FirstEpoch
 	surviving := loop.openStream("node0", "node2")
@@ -199,13 +201,13 @@ func TestDeclareLostRecordsLossOnlyWithoutSurvivingCopy(t *testing.T) {
 	}, loop.state.Losses)
 	loop.runSteps(2)
 	require.Len(t, loop.state.Streams, 1)
-	require.Equal(t, []Copy{{Node: "node2"}}, loop.state.Streams[surviving.ID].Copies)
+	require.Equal(t, []state.Copy{{Node: "node2"}}, loop.state.Streams[surviving.ID].Copies)
 	require.Empty(t, loop.controller.describeCluster(loop.state, loop.now).WaitingFor)
 }
 
 func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 3)
+	state := statetest.NewState(t, 3)
 	state.Settings.Bucket = 5 * time.Second
 	loop := startControlLoop(t, state)
 	changeKeys := operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"tenant"}}}
@@ -218,47 +220,13 @@ func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
 	require.Greater(t, second.From.Sub(first.From), state.Settings.Window+state.Settings.EpochLength)
 	require.Equal(t, second.From, state.Settings.GetBucket(second.From).From)
 
-	state = loop.state.clone()
+	state = loop.state.Clone()
 	state.Time = state.Time.Add(state.Limits.Retention + time.Hour)
 	state.Expiry.DeletedBefore = state.Time.Add(-state.Limits.Retention)
-	state.pruneHistory()
+	pruneHistory(state)
 	require.Len(t, state.Identity, 3, "undecided epochs need their rules")
 	state.Cursor = state.Time
 	state.AdvanceIndexWatermark()
-	state.pruneHistory()
+	pruneHistory(state)
 	require.Equal(t, model.IdentityHistory{second}, state.Identity)
-}
-
-func TestResolveSettings(t *testing.T) {
-	t.Parallel()
-	short := model.Settings{Window: 2 * time.Second, Bucket: 5 * time.Second}
-	for _, test := range []struct {
-		specified                             model.Settings
-		epochLength, reportInterval           time.Duration
-		nodeCount, partitionCount, shardCount int
-	}{
-		{model.Settings{}, time.Second, 5 * time.Second, 3, 256, 16},
-		{short, 250 * time.Millisecond, time.Second, 5, 256, 16},
-		{model.Settings{}, time.Second, 5 * time.Second, 32, 512, 16},
-		{short, time.Second, 5 * time.Second, 200, 1024, 16},
-		{model.Settings{}, time.Second, 5 * time.Second, 1000, 2048, 64},
-	} {
-		settings, err := resolveSettings(test.specified, test.nodeCount)
-		require.NoError(t, err)
-		require.Equal(t, []any{test.epochLength, test.reportInterval, test.partitionCount, test.shardCount},
-			[]any{settings.EpochLength, settings.ReportInterval, settings.PartitionCount, settings.ShardCount})
-	}
-	_, err := resolveSettings(model.Settings{Window: -time.Second, Bucket: time.Minute + 1}, 3)
-	require.ErrorContains(t, err, "window -1s is not between")
-	require.ErrorContains(t, err, "is not a whole number of milliseconds")
-	_, err = resolveSettings(model.Settings{Lookback: 7 * 24 * time.Hour}, 3)
-	require.ErrorContains(t, err, "lookback 168h0m0s is not between")
-}
-
-func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	t.Parallel()
-	encoded := encodeSnapshot(newTestState(t, 3))
-	encoded[0]++
-	_, err := applyDeltas(&State{}, encoded)
-	require.ErrorContains(t, err, "unsupported metadata format version 7")
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/test/knownissues"
 )
 
@@ -16,7 +18,7 @@ func TestStallWithoutEarlierDecisionsIsPaced(t *testing.T) {
 	cluster.runLoad(120)
 	cluster.capacity = 0
 	_, lag := cluster.runLoad(70, 60_000, 60_000, 60_000)
-	require.Greater(t, lag, 2*transientLag)
+	require.Greater(t, lag, 2*state.TransientLag)
 	var failure error
 	if cluster.state.MaxSpanRate == 0 {
 		failure = fmt.Errorf("MaxSpanRate is 0 at a lag of %v", lag)
@@ -39,7 +41,7 @@ func TestPacingOfAThousandNodesKeepsTheMinimumRateOfEach(t *testing.T) {
 
 func TestLongWindowRefusesNothingBelowALagOfAMinute(t *testing.T) {
 	const delay = 50 * time.Second
-	state := newTestState(t, 3)
+	state := statetest.NewState(t, 3)
 	state.Settings.Window = time.Minute
 	loop := startControlLoop(t, state)
 	loop.delayProgress(delay, "node0", "node1", "node2")

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,35 +17,35 @@ type overrides struct {
 	ServiceLimits []ServiceLimitChange `cbor:",omitempty"`
 }
 
-func (s *State) getOverrides() *overrides {
+func getOverrides(state *state.State) *overrides {
 	current := &overrides{}
-	for _, member := range s.listMembers() {
+	for _, member := range state.ListMembers() {
 		if member.IsDraining {
 			current.DrainingNodes = append(current.DrainingNodes, member.Process.Node)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.ServiceLimits)) {
-		if limit := s.ServiceLimits[name]; limit.Mode != quota.Automatic {
+	for _, name := range slices.Sorted(maps.Keys(state.ServiceLimits)) {
+		if limit := state.ServiceLimits[name]; limit.Mode != quota.Automatic {
 			current.ServiceLimits = append(current.ServiceLimits, ServiceLimitChange{name, limit.Mode, limit.SpansPerSecond})
 		}
 	}
 	return current
 }
 
-// setOverrides replaces those of s, which must be a clone.
-func (s *State) setOverrides(later *overrides) {
-	for node := range s.Members {
-		s.markDraining(node, slices.Contains(later.DrainingNodes, node))
+// setOverrides replaces those of state, which must be a clone.
+func setOverrides(state *state.State, later *overrides) {
+	for node := range state.Members {
+		markDraining(state, node, slices.Contains(later.DrainingNodes, node))
 	}
-	earlier := s.getOverrides()
+	earlier := getOverrides(state)
 	for _, limit := range earlier.ServiceLimits {
 		if !slices.Contains(later.ServiceLimits, limit) {
-			delete(s.ServiceLimits, limit.Service)
+			delete(state.ServiceLimits, limit.Service)
 		}
 	}
 	for _, limit := range later.ServiceLimits {
 		if !slices.Contains(earlier.ServiceLimits, limit) {
-			_ = s.setServiceLimit(&limit) // It has accepted the same number of limits before.
+			_ = setServiceLimit(state, &limit) // It has accepted the same number of limits before.
 		}
 	}
 }

@@ -4,33 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 const (
-	// transientLag exceeds the excess lag that the start of a bucket causes. Up to it, nothing is paced.
-	transientLag = 10 * time.Second
-	// maxExcessLag is the highest result of State.getRefusalLag.
-	maxExcessLag = 60 * time.Second
-	// The rate of finishing is the highest mean over finishInterval within maxExcessLag, so that a stall does not hide it.
+	// The rate of finishing is the highest mean over finishInterval within MaxExcessLag, so that a stall does not hide it.
 	finishInterval = 15 * time.Second
 	// Below both of these rates, of one node and of the cluster, a lag is not caused by the number of spans.
 	minSpanRate        = 10_000
 	minClusterSpanRate = 100 * minSpanRate
 )
 
-// IsBehind reports whether decisions lag by more than a transient does.
-func (s *State) IsBehind() bool { return s.GetExcessLag() > transientLag }
-
-// GetUrgency is 0 while decisions keep up, and rises to 1 at the lag at which admission is paced.
-func (s *State) GetUrgency() float64 {
-	return min(s.GetExcessLag().Seconds()/s.getTargetLag().Seconds(), 1)
-}
-
 // pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
 // decided. That grows with each acknowledgement, whereas the lag shows them only a window later.
 type pacer struct {
-	// history has a sample for each control step since the cursor, and for at least maxExcessLag.
+	// history has a sample for each control step since the cursor, and for at least MaxExcessLag.
 	history []pacingSample
 	// counts has the last Counters.SpansAccepted of each process.
 	counts map[model.Process]uint64
@@ -52,7 +41,7 @@ func (p *pacer) findSample(moment model.Time) pacingSample {
 	return p.history[max(index-1, 0)]
 }
 
-func (p *pacer) addSample(state *State, nodes map[model.NodeID]*observedNode) {
+func (p *pacer) addSample(current *state.State, nodes map[model.NodeID]*observedNode) {
 	sample, counts, maxIncrease := pacingSample{}, make(map[model.Process]uint64, len(nodes)), 0.0
 	if len(p.history) > 0 {
 		sample = p.history[len(p.history)-1]
@@ -66,26 +55,26 @@ func (p *pacer) addSample(state *State, nodes map[model.NodeID]*observedNode) {
 			counts[node.process] = count
 		}
 	}
-	sample.time, sample.busiest = state.Time, sample.busiest+maxIncrease
+	sample.time, sample.busiest = current.Time, sample.busiest+maxIncrease
 	p.history, p.counts = append(p.history, sample), counts
-	p.history[len(p.history)-1].finished = p.findSample(state.CompleteCursor).accepted
+	p.history[len(p.history)-1].finished = p.findSample(current.CompleteCursor).accepted
 	// At a higher lag everything is refused, and the history is of no use.
-	for oldest := state.Time.Add(-state.Settings.Window - 2*maxExcessLag); p.history[0].time < oldest; {
+	for oldest := current.Time.Add(-current.Settings.Window - 2*state.MaxExcessLag); p.history[0].time < oldest; {
 		p.history = p.history[1:]
 	}
 }
 
 // getMaxSpanRate returns the limit for each node, or 0 for none.
-func (p *pacer) getMaxSpanRate(state *State) float64 {
+func (p *pacer) getMaxSpanRate(current *state.State) float64 {
 	latest := p.history[len(p.history)-1]
-	if !state.IsBehind() {
+	if !current.IsBehind() {
 		return 0
-	} else if state.CompleteCursor.Add(-finishInterval) < p.history[0].time {
-		return state.MaxSpanRate // A new leader has not seen enough spans finish.
+	} else if current.CompleteCursor.Add(-finishInterval) < p.history[0].time {
+		return current.MaxSpanRate // A new leader has not seen enough spans finish.
 	}
 	finishRate := 0.0
 	for _, sample := range p.history {
-		if state.Time.Sub(sample.time) <= maxExcessLag {
+		if current.Time.Sub(sample.time) <= state.MaxExcessLag {
 			earlier := p.findSample(sample.time.Add(-finishInterval))
 			finishRate = max(finishRate, (sample.finished-earlier.finished)/finishInterval.Seconds())
 		}
@@ -93,14 +82,14 @@ func (p *pacer) getMaxSpanRate(state *State) float64 {
 	// A pipeline that has finished this little has had no spans before, or is stalled. Neither shows its capacity.
 	const maxOwedMultiple = 8
 	owed := latest.accepted - latest.finished
-	if owed > maxOwedMultiple*(latest.finished-p.findSample(state.Time.Add(-maxExcessLag)).finished) {
-		return state.MaxSpanRate
+	if owed > maxOwedMultiple*(latest.finished-p.findSample(current.Time.Add(-state.MaxExcessLag)).finished) {
+		return current.MaxSpanRate
 	}
-	targetAge := state.Settings.Window + getNormalLag(state) + state.getTargetLag()
+	targetAge := current.Settings.Window + state.GetNormalLag(current) + current.GetTargetLag()
 	clusterRate := 2*finishRate - owed/targetAge.Seconds()
-	earlier := p.findSample(state.Time.Add(-finishInterval))
+	earlier := p.findSample(current.Time.Add(-finishInterval))
 	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),
-		1/float64(len(state.Members)))
-	minRate := min(minSpanRate, minClusterSpanRate/float64(len(state.Members)))
+		1/float64(len(current.Members)))
+	minRate := min(minSpanRate, minClusterSpanRate/float64(len(current.Members)))
 	return max(max(clusterRate, finishRate/2)*busiestShare, minRate)
 }

@@ -8,13 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 // pacedCluster models nodes whose pipeline finishes capacity spans per second, from a window after their arrival.
 type pacedCluster struct {
 	pacer    pacer
-	state    *State
+	state    *state.State
 	nodes    map[model.NodeID]*observedNode
 	capacity float64
 	// unfinished has the spans of each second from the cursor on.
@@ -22,8 +24,8 @@ type pacedCluster struct {
 }
 
 func newPacedCluster(t *testing.T, nodeCount int) *pacedCluster {
-	c := &pacedCluster{state: newTestState(t, nodeCount), nodes: map[model.NodeID]*observedNode{}, capacity: 300_000}
-	c.state.Time, c.state.CompleteCursor = testStartTime, testStartTime
+	c := &pacedCluster{state: statetest.NewState(t, nodeCount), nodes: map[model.NodeID]*observedNode{}, capacity: 300_000}
+	c.state.Time, c.state.CompleteCursor = statetest.StartTime, statetest.StartTime
 	for id, member := range c.state.Members {
 		c.nodes[id] = &observedNode{process: member.Process, hasReported: true}
 	}
@@ -39,13 +41,14 @@ func (c *pacedCluster) runLoad(secondCount int, rates ...float64) (lowestRate fl
 			if c.state.MaxSpanRate > 0 {
 				rate = min(rate, c.state.MaxSpanRate)
 			}
-			c.nodes[newTestMember(index).Process.Node].status.Counters.SpansAccepted += uint64(rate)
+			c.nodes[statetest.NewMember(index).Process.Node].status.Counters.SpansAccepted += uint64(rate)
 			accepted += rate
 		}
 		c.unfinished, c.state.Time = append(c.unfinished, accepted), c.state.Time.Add(time.Second)
 		for budget := c.capacity; budget > 0 && c.state.GetExcessLag() > 0; {
 			finished := min(budget, c.unfinished[0])
-			if budget, c.unfinished[0] = budget-finished, c.unfinished[0]-finished; c.unfinished[0] == 0 {
+			budget, c.unfinished[0] = budget-finished, c.unfinished[0]-finished
+			if c.unfinished[0] == 0 {
 				c.unfinished, c.state.CompleteCursor = c.unfinished[1:], c.state.CompleteCursor.Add(time.Second)
 			}
 		}
@@ -61,7 +64,7 @@ func TestOverloadIsPacedAtTheRateOfThePipeline(t *testing.T) {
 	cluster.runLoad(120, 30_000, 30_000, 30_000)
 	lowestRate, highestLag := cluster.runLoad(200, 150_000, 150_000, 150_000)
 	require.Greater(t, lowestRate, cluster.capacity/2)
-	require.Less(t, highestLag, maxExcessLag)
+	require.Less(t, highestLag, state.MaxExcessLag)
 
 	cluster.pacer = pacer{} // The leader changes.
 	lowestRate, _ = cluster.runLoad(300, 150_000, 150_000, 150_000)
@@ -94,5 +97,5 @@ func TestOverloadOfAThousandNodesIsPaced(t *testing.T) {
 	cluster.runLoad(120, slices.Repeat([]float64{2000}, nodeCount)...)
 	lowestRate, highestLag := cluster.runLoad(400, slices.Repeat([]float64{9000}, nodeCount)...)
 	require.Greater(t, lowestRate, cluster.capacity/2)
-	require.Less(t, highestLag, maxExcessLag)
+	require.Less(t, highestLag, state.MaxExcessLag)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -30,12 +31,12 @@ const (
 )
 
 // getProbeLimits is strict once decisions are behind. It stays so for an evicted node, whose eviction ends the lag.
-func (s *State) getProbeLimits(node model.NodeID) transport.ProbeLimits {
-	if !s.IsBehind() && s.GetEvictionFault(node) != FaultUnreachable {
+func getProbeLimits(current *state.State, node model.NodeID) transport.ProbeLimits {
+	if !current.IsBehind() && current.GetEvictionFault(node) != state.FaultUnreachable {
 		return transport.ProbeLimits{TransferSize: transport.DefaultProbeSize}
 	}
 	return transport.ProbeLimits{
-		TransferSize: strictProbeSize, BestRoundTripTime: s.Settings.ReportInterval / roundTripsPerReport,
+		TransferSize: strictProbeSize, BestRoundTripTime: current.Settings.ReportInterval / roundTripsPerReport,
 	}
 }
 
@@ -43,14 +44,14 @@ func (s *State) getProbeLimits(node model.NodeID) transport.ProbeLimits {
 func (s *Service) probePeers(ctx context.Context) {
 	var failed []model.NodeID
 	var liveFailureAt time.Time
-	state := s.GetState()
+	current := s.GetState()
 	for delay := probeInterval; s.sleepAndMeasureDelay(ctx, delay) == nil; {
-		earlier := state
-		state = s.GetState()
-		s.probeLeaderRoute(ctx, state)
-		targets := s.listProbeTargets(earlier, state, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
+		earlier := current
+		current = s.GetState()
+		s.probeLeaderRoute(ctx, current)
+		targets := s.listProbeTargets(earlier, current, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
-			if err := s.config.Transport.ProbePeer(ctx, state.GetPeer(node), state.getProbeLimits(node)); err != nil {
+			if err := s.config.Transport.ProbePeer(ctx, current.GetPeer(node), getProbeLimits(current, node)); err != nil {
 				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
 				return nil, err
 			}
@@ -59,13 +60,13 @@ func (s *Service) probePeers(ctx context.Context) {
 		previous := failed
 		failed, delay = targets, probeInterval
 		for _, node := range reached {
-			failed = excludeNode(failed, *node)
+			failed = state.ExcludeNode(failed, *node)
 		}
-		if slices.ContainsFunc(failed, state.IsLive) {
+		if slices.ContainsFunc(failed, current.IsLive) {
 			liveFailureAt = time.Now()
 		}
-		for _, node := range state.selectSlowRoutes(previous, failed, len(reached)) {
-			go s.config.Transport.AvoidSlowRoute(ctx, state.GetPeer(node), state.getProbeLimits(node))
+		for _, node := range selectSlowRoutes(current, previous, failed, len(reached)) {
+			go s.config.Transport.AvoidSlowRoute(ctx, current.GetPeer(node), getProbeLimits(current, node))
 		}
 		if len(reached) == 0 {
 			s.unreachablePeers.Store(nil) // This node may be the cause.
@@ -73,14 +74,14 @@ func (s *Service) probePeers(ctx context.Context) {
 			s.unreachablePeers.Store(new(failed))
 		}
 		if len(failed) == 0 || len(reached) == 0 {
-			delay += time.Duration(state.GetFrontierStep()) * state.Settings.EpochLength
+			delay += time.Duration(current.GetFrontierStep()) * current.Settings.EpochLength
 		}
 	}
 }
 
 // probeLeaderRoute looks for a detour if the leader answers some calls but no heartbeats. The node probes nobody else
 // in that case. A former leader that redirects them needs no detour, and probes would slow down its election.
-func (s *Service) probeLeaderRoute(ctx context.Context, state *State) {
+func (s *Service) probeLeaderRoute(ctx context.Context, state *state.State) {
 	leader := state.MetadataGroup.Leader
 	if s.hasLeaderContact() || leader == s.config.Self.Process.Node || !state.IsLive(leader) ||
 		rand.N(len(state.Members)) >= leaderProbesPerRound {
@@ -94,9 +95,9 @@ func (s *Service) probeLeaderRoute(ctx context.Context, state *State) {
 
 // selectSlowRoutes returns the live peers that are in both previous and failed. It returns none if the faults outnumber
 // reachedCount, because this node or an overload is then the likely cause, and detours would only add load.
-func (s *State) selectSlowRoutes(previous, failed []model.NodeID, reachedCount int) []model.NodeID {
-	live := slices.DeleteFunc(slices.Clone(failed), func(node model.NodeID) bool { return !s.IsLive(node) })
-	if len(live) > reachedCount && s.findFailureDomains().countFaults(live) > reachedCount {
+func selectSlowRoutes(state *state.State, previous, failed []model.NodeID, reachedCount int) []model.NodeID {
+	live := slices.DeleteFunc(slices.Clone(failed), func(node model.NodeID) bool { return !state.IsLive(node) })
+	if len(live) > reachedCount && state.FindFailureDomains().CountFaults(live) > reachedCount {
 		return nil
 	}
 	return slices.DeleteFunc(live, func(node model.NodeID) bool { return !slices.Contains(previous, node) })
@@ -105,15 +106,17 @@ func (s *State) selectSlowRoutes(previous, failed []model.NodeID, reachedCount i
 // listProbeTargets returns the peers for the round that follows one in which the probes of failed have failed.
 // keepsDown keeps those of failed that are down: on a slow link, heartbeats time out before the evidence is complete.
 // A successor whose process was down in earlier is probed too, because a slow link may have delayed its heartbeats.
-func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID, keepsDown bool) []model.NodeID {
-	silent, isLagging := s.config.Transport.ListSilentPeers(), state.GetExcessLag() > lagTolerance
+func (s *Service) listProbeTargets(
+	earlier, current *state.State, failed []model.NodeID, keepsDown bool,
+) []model.NodeID {
+	silent, isLagging := s.config.Transport.ListSilentPeers(), current.GetExcessLag() > state.LagTolerance
 	var resumed []model.NodeID
 	for node, member := range earlier.Members {
-		if member.IsDown && state.IsLive(node) && state.IsRegistered(member.Process) {
+		if member.IsDown && current.IsLive(node) && current.IsRegistered(member.Process) {
 			resumed = append(resumed, node)
 		}
 	}
-	if !s.hasLeaderContact() || !isLagging && len(silent)+len(failed)+len(state.Evictions)+len(resumed) == 0 {
+	if !s.hasLeaderContact() || !isLagging && len(silent)+len(failed)+len(current.Evictions)+len(resumed) == 0 {
 		return nil
 	}
 	if isLagging {
@@ -123,14 +126,14 @@ func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID,
 			silent = append(silent, detours[rand.N(len(detours))])
 		}
 	}
-	members := state.listMembers()
-	ownIndex := slices.Index(members, state.Members[s.config.Self.Process.Node])
+	members := current.ListMembers()
+	ownIndex := slices.Index(members, current.Members[s.config.Self.Process.Node])
 	var successors, suspects []model.NodeID
 	peers := slices.Concat(members[ownIndex+1:], members[:max(ownIndex, 0)])
 	for _, member := range peers {
 		node := member.Process.Node
 		hasFailed := slices.Contains(failed, node)
-		isEvicted := state.GetEvictionFault(node) == FaultUnreachable
+		isEvicted := current.GetEvictionFault(node) == state.FaultUnreachable
 		if isKept := hasFailed && keepsDown; member.IsDown && !isEvicted && !isKept {
 			continue
 		}
@@ -146,15 +149,15 @@ func (s *Service) listProbeTargets(earlier, state *State, failed []model.NodeID,
 	if !isLagging && len(suspects) == 0 {
 		return nil
 	}
-	targets := slices.Concat(successors, state.limitSuspects(suspects, failed), selectReferencePeer(peers, failed))
+	targets := slices.Concat(successors, limitSuspects(current, suspects, failed), selectReferencePeer(peers, failed))
 	if isLagging {
 		targets = append(targets, selectZoneSuspects(peers, s.config.Transport.ListDetours())...)
 	}
-	return slices.Compact(sortNodes(targets))
+	return slices.Compact(state.SortNodes(targets))
 }
 
 // selectZoneSuspects returns up to probeTargetCount live peers without a detour, in the zones of those with one.
-func selectZoneSuspects(peers []*Member, detours []string) (suspects []model.NodeID) {
+func selectZoneSuspects(peers []*state.Member, detours []string) (suspects []model.NodeID) {
 	hasDetour := map[string]bool{}
 	for _, peer := range peers {
 		if peer.Zone != "" && slices.Contains(detours, peer.Address) {
@@ -162,7 +165,7 @@ func selectZoneSuspects(peers []*Member, detours []string) (suspects []model.Nod
 		}
 	}
 	for _, peer := range peers {
-		if hasDetour[peer.Zone] && peer.isLive() && !slices.Contains(detours, peer.Address) {
+		if hasDetour[peer.Zone] && peer.IsLive() && !slices.Contains(detours, peer.Address) {
 			suspects = append(suspects, peer.Process.Node)
 		}
 	}
@@ -171,15 +174,15 @@ func selectZoneSuspects(peers []*Member, detours []string) (suspects []model.Nod
 
 // selectReferencePeer returns the first live one of peers outside the zones of failed, if any. Its probe shows that
 // this node works although all of its successors are behind a faulty link.
-func selectReferencePeer(peers []*Member, failed []model.NodeID) []model.NodeID {
+func selectReferencePeer(peers []*state.Member, failed []model.NodeID) []model.NodeID {
 	hasFailure := map[string]bool{}
 	for _, peer := range peers {
-		if peer.isLive() && slices.Contains(failed, peer.Process.Node) {
+		if peer.IsLive() && slices.Contains(failed, peer.Process.Node) {
 			hasFailure[peer.Zone] = true
 		}
 	}
 	for _, peer := range peers {
-		if len(hasFailure) > 0 && peer.isLive() && !hasFailure[peer.Zone] {
+		if len(hasFailure) > 0 && peer.IsLive() && !hasFailure[peer.Zone] {
 			return []model.NodeID{peer.Process.Node}
 		}
 	}
@@ -188,17 +191,18 @@ func selectReferencePeer(peers []*Member, failed []model.NodeID) []model.NodeID 
 
 // limitSuspects keeps the first probeTargetCount of suspects, and those in the failure domain that has the most of
 // failed. Otherwise the first nodes of a faulty zone would keep its others from being probed.
-func (s *State) limitSuspects(suspects, failed []model.NodeID) []model.NodeID {
+func limitSuspects(current *state.State, suspects, failed []model.NodeID) []model.NodeID {
 	if len(suspects) <= probeTargetCount || len(failed) == 0 {
 		return suspects[:min(len(suspects), probeTargetCount)]
 	}
-	domains, counts, reference := s.findFailureDomains(), map[failureDomain]int{}, failed[0]
+	domains, counts, reference := current.FindFailureDomains(), map[state.FailureDomain]int{}, failed[0]
 	for _, node := range failed {
-		if counts[domains.largest[node]]++; counts[domains.largest[node]] > counts[domains.largest[reference]] {
+		counts[domains.Largest[node]]++
+		if counts[domains.Largest[node]] > counts[domains.Largest[reference]] {
 			reference = node
 		}
 	}
-	return slices.Concat(suspects[:probeTargetCount], domains.selectColocated(suspects[probeTargetCount:], reference))
+	return slices.Concat(suspects[:probeTargetCount], domains.SelectColocated(suspects[probeTargetCount:], reference))
 }
 
 func (s *Service) listUnreachablePeers() []model.NodeID {
@@ -217,8 +221,9 @@ type reachabilityObserver struct {
 // checkUnreachable reports whether the process has FaultUnreachable. Successful probes reduce the time only gradually,
 // because some succeed on a lossy link.
 func (o *reachabilityObserver) checkUnreachable(isReported bool, lastSeenAt time.Duration) bool {
-	elapsed := min(lastSeenAt-o.countedUntil, leaderCallTimeout)
-	if o.countedUntil = lastSeenAt; !isReported {
+	elapsed := min(lastSeenAt-o.countedUntil, state.LeaderCallTimeout)
+	o.countedUntil = lastSeenAt
+	if !isReported {
 		elapsed = -elapsed
 	}
 	o.unreachableDuration = min(max(o.unreachableDuration+elapsed, 0), unreachableTimeout)
@@ -226,7 +231,7 @@ func (o *reachabilityObserver) checkUnreachable(isReported bool, lastSeenAt time
 }
 
 // countUnreachableReports returns for each member the number of live peers that cannot reach it.
-func (c *controller) countUnreachableReports(state *State) map[model.NodeID]int {
+func (c *controller) countUnreachableReports(state *state.State) map[model.NodeID]int {
 	counts := map[model.NodeID]int{}
 	for id, node := range c.nodes {
 		for _, peer := range node.unreachablePeers {

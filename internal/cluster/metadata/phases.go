@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 )
 
@@ -75,7 +76,7 @@ func (s *Service) loadDirectory() error {
 		return err
 	}
 	err = s.checkRecord(&record.clusterRecord)
-	if errors.Is(err, ErrRemoved) {
+	if errors.Is(err, state.ErrRemoved) {
 		return &RemovalError{Cluster: Incarnation{stored.IncarnationID, record.buildState()}, reason: err.Error()}
 	}
 	if err != nil {
@@ -127,7 +128,7 @@ func (s *Service) runDiscovery(ctx context.Context) error {
 // waitForRecord runs phaseUnbound.
 func (s *Service) waitForRecord(ctx context.Context) error {
 	var loggedAt time.Time
-	for delay := retryDelay / 4; ; delay = min(delay*5/4, rediscoveryInterval) {
+	for delay := state.RetryDelay / 4; ; delay = min(delay*5/4, rediscoveryInterval) {
 		if err := s.searchRecord(ctx); err != nil || s.record.Load() != nil {
 			return err
 		}
@@ -222,14 +223,14 @@ func (s *Service) refreshRecord(ctx context.Context) error {
 // maintainRecord keeps the record current until ctx ends or shows that this node was removed.
 func (s *Service) maintainRecord(ctx context.Context) error {
 	for host.Sleep(ctx, rediscoveryInterval) == nil {
-		state := s.GetState()
-		if state.Version > s.record.Load().Version {
-			s.replaceRecord(newClusterRecord(state))
+		current := s.GetState()
+		if current.Version > s.record.Load().Version {
+			s.replaceRecord(newClusterRecord(current))
 		}
 		// A member that is down may have continued the cluster without this leader, or may not know its address.
 		isSuspect := s.leader.Load() != nil &&
-			slices.ContainsFunc(state.listMembers(), func(m *Member) bool { return m.IsDown })
-		isDue := s.isDiscoveryDue(state)
+			slices.ContainsFunc(current.ListMembers(), func(m *state.Member) bool { return m.IsDown })
+		isDue := s.isDiscoveryDue(current)
 		if isSuspect || s.newerRecordAddress.Load() != nil || isDue && !s.hasLeaderContact() {
 			if err := s.refreshRecord(ctx); err != nil {
 				return err
@@ -240,7 +241,7 @@ func (s *Service) maintainRecord(ctx context.Context) error {
 }
 
 // isDiscoveryDue selects the metadata group's nodes and a random part of the others, which bounds the rate of calls.
-func (s *Service) isDiscoveryDue(state *State) bool {
+func (s *Service) isDiscoveryDue(state *state.State) bool {
 	return rand.N(1+time.Duration(len(state.Members))*rediscoveryJitterPerNode) < rediscoveryInterval ||
-		slices.Contains(state.MetadataGroup.listNodes(), s.config.Self.Process.Node)
+		slices.Contains(state.MetadataGroup.ListNodes(), s.config.Self.Process.Node)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -20,74 +21,76 @@ const (
 )
 
 // isAwaitingMembers reports whether a new cluster still waits for its expected nodes.
-func (c *controller) isAwaitingMembers(state *State, now time.Duration) bool {
-	isFounded := slices.ContainsFunc(state.Shards, func(group Group) bool { return len(group.Founders) > 0 })
-	return !isFounded && len(state.Members) < state.ExpectedNodeCount && now-c.lastJoinAt < foundingDelay
+func (c *controller) isAwaitingMembers(current *state.State, now time.Duration) bool {
+	isFounded := slices.ContainsFunc(current.Shards, func(group state.Group) bool { return len(group.Founders) > 0 })
+	return !isFounded && len(current.Members) < current.ExpectedNodeCount && now-c.lastJoinAt < foundingDelay
 }
 
 // placeGroups sets the founders and desired nodes of every Raft group.
-func (c *controller) placeGroups(state *State, now time.Duration) {
-	metadataGroup := &state.MetadataGroup
-	c.placeReplicas(state, []*Group{metadataGroup}, newCandidatePool(state, (*Member).isActive), now)
-	metadataGroup.preferLeader(metadataGroup.Leader)
-	isHealthy := func(member *Member) bool { return member.isActive() && !c.isFaulty(member, now) }
-	spreadLeaders([]*Group{metadataGroup}, newCandidatePool(state, isHealthy, (*Member).isActive), false)
+func (c *controller) placeGroups(current *state.State, now time.Duration) {
+	metadataGroup := &current.MetadataGroup
+	c.placeReplicas(current, []*state.Group{metadataGroup}, newCandidatePool(current, (*state.Member).IsActive), now)
+	preferLeader(metadataGroup, metadataGroup.Leader)
+	isHealthy := func(member *state.Member) bool { return member.IsActive() && !c.isFaulty(member, now) }
+	spreadLeaders([]*state.Group{metadataGroup}, newCandidatePool(current, isHealthy, (*state.Member).IsActive), false)
 
-	if c.isAwaitingMembers(state, now) {
+	if c.isAwaitingMembers(current, now) {
 		return
 	}
-	shards := make([]*Group, len(state.Shards))
+	shards := make([]*state.Group, len(current.Shards))
 	for shard := range shards {
-		shards[shard] = &state.Shards[shard]
+		shards[shard] = &current.Shards[shard]
 	}
-	holders := newHolderPool(state)
-	c.placeReplicas(state, shards, holders, now)
-	mayLead := func(member *Member) bool {
+	holders := newHolderPool(current)
+	c.placeReplicas(current, shards, holders, now)
+	mayLead := func(member *state.Member) bool {
 		return isHealthy(member) && !c.isSuspended(member, now) && !c.hasReducedShare(member)
 	}
 	// No leader stores without a majority that has space, and a transfer leaves the current batch on the disks.
-	var blockedShards, storingShards []*Group
+	var blockedShards, storingShards []*state.Group
 	for shard, group := range shards {
-		if c.observeSpaceShortage(state, model.Shard(shard), now) {
+		if c.observeSpaceShortage(current, model.Shard(shard), now) {
 			blockedShards = append(blockedShards, group)
 		} else {
 			storingShards = append(storingShards, group)
 		}
 	}
 	if len(blockedShards) > 0 {
-		spreadLeaders(blockedShards, newCandidatePool(state, mayLead), true)
+		spreadLeaders(blockedShards, newCandidatePool(current, mayLead), true)
 	}
-	leaders := newCandidatePool(state, func(member *Member) bool {
+	leaders := newCandidatePool(current, func(member *state.Member) bool {
 		return mayLead(member) && !c.nodes[member.Process.Node].status.IsStoringPaused
 	})
 	// The only node of a zone holds a replica of every shard, and in return leads fewer.
 	for _, holder := range holders.candidates {
-		excess := holder.load - groupSize*len(shards)/len(holders.candidates)
+		excess := holder.load - state.GroupSize*len(shards)/len(holders.candidates)
 		leaders.addLoad(holder.Process.Node, max(excess, 0)/replicasPerLeadership)
 	}
-	spreadLeaders(storingShards, leaders, state.GetExcessLag() > lagTolerance)
+	spreadLeaders(storingShards, leaders, current.GetExcessLag() > state.LagTolerance)
 }
 
 // placeReplicas completes groups from pool, replaces their departing nodes and improves the balance.
-func (c *controller) placeReplicas(state *State, groups []*Group, pool *candidatePool, now time.Duration) {
+func (c *controller) placeReplicas(
+	current *state.State, groups []*state.Group, pool *candidatePool, now time.Duration,
+) {
 	movingCount := 0
 	for _, group := range groups {
 		for _, node := range group.Desired {
 			pool.addLoad(node, 1)
 		}
-		if !group.isSettled() {
+		if !isSettled(group) {
 			movingCount++
 		}
 	}
 	for index, group := range groups {
 		key := uint64(index)
-		fillGroup(state, group, pool, key)
-		members := state.lookUpMembers(group.Desired)
-		mayRebalance := group.isSettled() && movingCount < maxMovingGroups &&
-			!slices.ContainsFunc(members, func(member *Member) bool { return member.IsDown })
+		fillGroup(current, group, pool, key)
+		members := current.LookUpMembers(group.Desired)
+		mayRebalance := isSettled(group) && movingCount < maxMovingGroups &&
+			!slices.ContainsFunc(members, func(member *state.Member) bool { return member.IsDown })
 		for _, member := range members {
-			others := excludeNode(group.Desired, member.Process.Node)
-			holders := state.lookUpMembers(others)
+			others := state.ExcludeNode(group.Desired, member.Process.Node)
+			holders := current.LookUpMembers(others)
 			best := pool.chooseCandidate(key, holders)
 			if best != nil && (c.isDeparting(member, now) || mayRebalance && pool.isBetter(best, member, holders)) {
 				group.Desired = slices.Insert(others, len(others), best.Process.Node)
@@ -100,10 +103,10 @@ func (c *controller) placeReplicas(state *State, groups []*Group, pool *candidat
 	}
 }
 
-// fillGroup adds nodes until group has groupSize, and makes them its founders if it has none.
-func fillGroup(state *State, group *Group, pool *candidatePool, key uint64) {
-	for len(group.Desired) < groupSize {
-		best := pool.chooseCandidate(key, state.lookUpMembers(group.Desired))
+// fillGroup adds nodes until group has GroupSize, and makes them its founders if it has none.
+func fillGroup(current *state.State, group *state.Group, pool *candidatePool, key uint64) {
+	for len(group.Desired) < state.GroupSize {
+		best := pool.chooseCandidate(key, current.LookUpMembers(group.Desired))
 		if best == nil {
 			break
 		}
@@ -111,22 +114,17 @@ func fillGroup(state *State, group *Group, pool *candidatePool, key uint64) {
 		best.load++
 	}
 	if len(group.Founders) == 0 {
-		for _, member := range state.lookUpMembers(group.Desired) {
-			group.addFounder(member)
+		for _, member := range current.LookUpMembers(group.Desired) {
+			group.AddFounder(member)
 		}
-		group.Voters = sortNodes(group.Desired)
+		group.Voters = state.SortNodes(group.Desired)
 	}
-}
-
-func (g *Group) addFounder(member *Member) {
-	g.Founders = append(g.Founders, member.getReplica())
-	g.FoundingProcesses = append(g.FoundingProcesses, member.Process)
 }
 
 // isBetter reports whether moving a replica from member to replacement separates it further from
 // holders, or else frees a reserved node, or else evens out the loads.
-func (p *candidatePool) isBetter(replacement *candidate, member *Member, holders []*Member) bool {
-	gain := getOverlapCost(member, holders...) - getOverlapCost(replacement.Member, holders...)
+func (p *candidatePool) isBetter(replacement *candidate, member *state.Member, holders []*state.Member) bool {
+	gain := state.GetOverlapCost(member, holders...) - state.GetOverlapCost(replacement.Member, holders...)
 	current := p.byNode[member.Process.Node]
 	if gain != 0 || current == nil {
 		return gain >= 0
@@ -138,7 +136,7 @@ func (p *candidatePool) isBetter(replacement *candidate, member *Member, holders
 // more than another of the group's nodes. Nodes that are not in pool are preferred last, so that a leader
 // among them hands over even if it cannot reach the first. While hasBacklog, a leader in pool stays, because
 // its successor would fetch the current batch again.
-func spreadLeaders(groups []*Group, pool *candidatePool, hasBacklog bool) {
+func spreadLeaders(groups []*state.Group, pool *candidatePool, hasBacklog bool) {
 	for _, group := range groups {
 		if len(group.Desired) > 0 {
 			pool.addLoad(group.Desired[0], 1)
@@ -151,46 +149,43 @@ func spreadLeaders(groups []*Group, pool *candidatePool, hasBacklog bool) {
 			if other != nil && (current == nil || !mustStay && other.load+1 < current.load) {
 				pool.addLoad(group.Desired[0], -1)
 				other.load++
-				group.preferLeader(node)
+				preferLeader(group, node)
 			}
 		}
 		for _, node := range slices.Backward(group.Desired) {
 			if pool.byNode[node] != nil {
-				group.preferLeader(node)
+				preferLeader(group, node)
 			}
 		}
 	}
 }
 
-// preferLeader moves node to the front of g.Desired if it is there at all.
-func (g *Group) preferLeader(node model.NodeID) {
-	if slices.Index(g.Desired, node) > 0 {
-		g.Desired = append([]model.NodeID{node}, excludeNode(g.Desired, node)...)
+// preferLeader moves node to the front of group.Desired if it is there at all.
+func preferLeader(group *state.Group, node model.NodeID) {
+	if slices.Index(group.Desired, node) > 0 {
+		group.Desired = append([]model.NodeID{node}, state.ExcludeNode(group.Desired, node)...)
 	}
 }
 
-// listNodes returns the nodes that hold or should hold a replica, in ascending order.
-func (g *Group) listNodes() []model.NodeID {
-	return slices.Compact(sortNodes(slices.Concat(g.Desired, g.Voters)))
+func isSettled(group *state.Group) bool {
+	return slices.Equal(state.SortNodes(group.Desired), group.Voters)
 }
 
-func (g *Group) isSettled() bool { return slices.Equal(sortNodes(g.Desired), g.Voters) }
-
 // getPlacement converts group for package consensus.
-func (s *State) getPlacement(group *Group) consensus.Placement {
+func getPlacement(current *state.State, group *state.Group) consensus.Placement {
 	placement := consensus.Placement{FoundingProcesses: group.FoundingProcesses}
 	for _, founder := range group.Founders {
 		placement.Founders = append(placement.Founders,
-			consensus.Peer{Node: founder.Node, StoreID: founder.StoreID, Address: s.GetAddress(founder.Node)})
+			consensus.Peer{Node: founder.Node, StoreID: founder.StoreID, Address: current.GetAddress(founder.Node)})
 	}
 	for _, node := range group.Desired {
-		placement.Desired = append(placement.Desired, consensus.Peer{Node: node, Address: s.GetAddress(node)})
+		placement.Desired = append(placement.Desired, consensus.Peer{Node: node, Address: current.GetAddress(node)})
 	}
 	placement.GetOverlap = func(first, second model.NodeID) int {
-		if s.Members[first] == nil || s.Members[second] == nil {
+		if current.Members[first] == nil || current.Members[second] == nil {
 			return 0
 		}
-		return getOverlapCost(s.Members[first], s.Members[second])
+		return state.GetOverlapCost(current.Members[first], current.Members[second])
 	}
 	return placement
 }

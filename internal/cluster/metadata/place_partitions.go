@@ -5,12 +5,13 @@ import (
 	"maps"
 	"slices"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 // placePartitions balances the partitions over pool, so that loads differ by at most one. A partition
 // moves only if its node has left the pool or has too many. The loads that pool has initially count as partitions.
-func placePartitions(state *State, pool *candidatePool) {
+func placePartitions(state *state.State, pool *candidatePool) {
 	if len(pool.candidates) == 0 {
 		return
 	}
@@ -63,21 +64,12 @@ func placePartitions(state *State, pool *candidatePool) {
 		}
 	}
 	for partition, target := range targets {
-		state.Partitions[partition] = state.moveAssignment(state.Partitions[partition], target.Process.Node)
+		state.Partitions[partition] = moveAssignment(state, state.Partitions[partition], target.Process.Node)
 	}
-}
-
-// GetBalancedPartitionCount returns the most partitions that a node owns while no member is down, slow or draining.
-func (s *State) GetBalancedPartitionCount() int {
-	workerCount := max(len(s.Members), 1)
-	if workerCount >= largeClusterSize {
-		workerCount -= len(s.MetadataGroup.Desired)
-	}
-	return (len(s.Partitions) + workerCount - 1) / workerCount
 }
 
 // assignRanges gives each node of a new cluster consecutive partitions, which it reads through the same relays.
-func assignRanges(state *State, pool *candidatePool) {
+func assignRanges(state *state.State, pool *candidatePool) {
 	nodes := slices.Sorted(maps.Keys(pool.byNode))
 	for partition := range state.Partitions {
 		state.Partitions[partition].Owner = nodes[partition*len(nodes)/len(state.Partitions)]
@@ -86,31 +78,31 @@ func assignRanges(state *State, pool *candidatePool) {
 
 // moveAssignment returns the assignment that moves a partition to target. An owner that is down becomes the
 // successor: if it was only slow or unreachable, it keeps its state and takes the partition back without a replay.
-func (s *State) moveAssignment(current Assignment, target model.NodeID) Assignment {
-	if current.Owner != target && s.Members[current.Owner].isLive() {
-		return Assignment{Owner: current.Owner, Successor: target}
+func moveAssignment(clusterState *state.State, current state.Assignment, target model.NodeID) state.Assignment {
+	if current.Owner != target && clusterState.Members[current.Owner].IsLive() {
+		return state.Assignment{Owner: current.Owner, Successor: target}
 	}
 	for _, node := range []model.NodeID{current.Successor, current.Owner} {
-		if member := s.Members[node]; member != nil && member.IsDown && !member.IsDraining {
-			return Assignment{Owner: target, Successor: node}
+		if member := clusterState.Members[node]; member != nil && member.IsDown && !member.IsDraining {
+			return state.Assignment{Owner: target, Successor: node}
 		}
 	}
-	return Assignment{Owner: target}
+	return state.Assignment{Owner: target}
 }
 
 // completeHandovers makes each successor that has caught up the owner of its partition.
-func (c *controller) completeHandovers(state *State) {
+func (c *controller) completeHandovers(current *state.State) {
 	// Two nodes that are both current can report epochs one frontier step apart.
-	tolerance := state.GetFrontierStep()
-	for index, assignment := range state.Partitions {
+	tolerance := current.GetFrontierStep()
+	for index, assignment := range current.Partitions {
 		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
-		hasReachedReports := hasStarted && successor.Epoch >= state.Settings.GetEpoch(state.Reported)
-		if !hasReachedReports || !state.IsLive(assignment.Successor) {
+		hasReachedReports := hasStarted && successor.Epoch >= current.Settings.GetEpoch(current.Reported)
+		if !hasReachedReports || !current.IsLive(assignment.Successor) {
 			continue
 		}
 		owner, _ := c.findProgress(assignment.Owner, model.Partition(index))
 		if successor.Epoch+tolerance >= owner.Epoch {
-			state.Partitions[index] = Assignment{Owner: assignment.Successor}
+			current.Partitions[index] = state.Assignment{Owner: assignment.Successor}
 		}
 	}
 }

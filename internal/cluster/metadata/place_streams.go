@@ -5,19 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
-const (
-	// streamCopyCount is the number of copies that a stream needs.
-	streamCopyCount = 2
-	// copyTimeout is how long the targets of a stream that lacks a copy may fetch no file before a further
-	// node is asked, since the first target may have a full disk or no route to the holder.
-	copyTimeout = time.Minute
-)
+// copyTimeout is how long the targets of a stream that lacks a copy may fetch no file before a further
+// node is asked, since the first target may have a full disk or no route to the holder.
+const copyTimeout = time.Minute
 
 // maintainStreams deletes the released streams and keeps two copies of the other sealed streams.
-func (c *controller) maintainStreams(state *State, now time.Duration) {
+func (c *controller) maintainStreams(state *state.State, now time.Duration) {
 	watermark := state.GetIndexWatermark()
 	pool := newHolderPool(state)
 	// A copy adds up to half to its target's streams.
@@ -35,7 +32,7 @@ func (c *controller) maintainStreams(state *State, now time.Duration) {
 		default:
 			c.placeCopies(state, stream, pool, now)
 			if stream.Tail != nil {
-				state.placeTail(state.Streams[id], pool)
+				placeTail(state, state.Streams[id], pool)
 			}
 		}
 	}
@@ -43,62 +40,62 @@ func (c *controller) maintainStreams(state *State, now time.Duration) {
 
 // placeCopies adds a copy to a sealed stream that has too few on nodes that stay, or all in one failure domain, and
 // drops the others once enough are confirmed. Until then even an unconfirmed copy may hold the only data.
-func (c *controller) placeCopies(state *State, stream *Stream, pool *candidatePool, now time.Duration) {
-	var confirmed []Copy
-	var staying []*Member
-	fullCopies := slices.DeleteFunc(slices.Clone(stream.Copies), func(listed Copy) bool { return listed.IsTailOnly })
+func (c *controller) placeCopies(current *state.State, stream *state.Stream, pool *candidatePool, now time.Duration) {
+	var confirmed []state.Copy
+	var staying []*state.Member
+	fullCopies := slices.DeleteFunc(slices.Clone(stream.Copies), func(listed state.Copy) bool { return listed.IsTailOnly })
 	progress := int64(len(fullCopies))
 	for _, streamCopy := range fullCopies {
 		if target := c.nodes[streamCopy.Node]; target != nil && !streamCopy.IsConfirmed {
 			progress += target.status.CopiedFileCount
 		}
-		member := state.Members[streamCopy.Node]
-		if streamCopy.IsConfirmed && member.isActive() {
+		member := current.Members[streamCopy.Node]
+		if streamCopy.IsConfirmed && member.IsActive() {
 			confirmed = append(confirmed, streamCopy)
 		}
 		if !c.isDeparting(member, now) {
 			staying = append(staying, member)
 		}
 	}
-	requiredCount, stall := streamCopyCount, c.copyStalls[stream.ID]
-	isColocated := pool.canSeparate(state.lookUpHolders(confirmed))
+	requiredCount, stall := state.StreamCopyCount, c.copyStalls[stream.ID]
+	isColocated := pool.canSeparate(lookUpHolders(current, confirmed))
 	if stall.measureStall(progress, len(confirmed) == 1 || isColocated, now) > copyTimeout {
-		requiredCount += min(len(confirmed), streamCopyCount) // Two targets besides the confirmed copies.
+		requiredCount += min(len(confirmed), state.StreamCopyCount) // Two targets besides the confirmed copies.
 	}
 	c.copyStalls[stream.ID] = stall
 	switch {
-	case len(confirmed) >= streamCopyCount && len(stream.Copies) > streamCopyCount && !isColocated:
-		state.editStream(stream.ID).Copies = chooseCopyPair(state, confirmed)
+	case len(confirmed) >= state.StreamCopyCount && len(stream.Copies) > state.StreamCopyCount && !isColocated:
+		current.EditStream(stream.ID).Copies = chooseCopyPair(current, confirmed)
 	case len(staying) < requiredCount:
-		addBestCopy(state, stream.ID, pool, staying)
+		addBestCopy(current, stream.ID, pool, staying)
 	case pool.canSeparate(staying):
-		addBestCopy(state, stream.ID, pool, staying[:1])
+		addBestCopy(current, stream.ID, pool, staying[:1])
 	}
 }
 
 // addBestCopy adds a copy on the node of pool that is best separated from holders, if there is any.
-func addBestCopy(state *State, id model.StreamID, pool *candidatePool, holders []*Member) {
+func addBestCopy(state *state.State, id model.StreamID, pool *candidatePool, holders []*state.Member) {
 	if best := pool.chooseCandidate(uint64(id), holders); best != nil {
-		state.addFullCopy(id, best.Process.Node)
+		addFullCopy(state, id, best.Process.Node)
 		best.load++
 	}
 }
 
-func (s *State) addFullCopy(id model.StreamID, node model.NodeID) {
-	stream := s.editStream(id)
+func addFullCopy(current *state.State, id model.StreamID, node model.NodeID) {
+	stream := current.EditStream(id)
 	if index := stream.FindCopy(node); index >= 0 {
 		stream.Copies[index].IsTailOnly = false
 	} else {
 		wasDropped := node == stream.Writer.Node || node == stream.Follower.Node
-		stream.Copies = append(stream.Copies, Copy{Node: node, WasDropped: wasDropped})
+		stream.Copies = append(stream.Copies, state.Copy{Node: node, WasDropped: wasDropped})
 	}
 }
 
 // chooseCopyPair returns the first of copies and the one that shares the fewest failure domains with it.
-func chooseCopyPair(state *State, copies []Copy) []Copy {
-	first := state.Members[copies[0].Node]
-	second := slices.MinFunc(copies[1:], func(a, b Copy) int {
-		return getOverlapCost(state.Members[a.Node], first) - getOverlapCost(state.Members[b.Node], first)
+func chooseCopyPair(current *state.State, copies []state.Copy) []state.Copy {
+	first := current.Members[copies[0].Node]
+	second := slices.MinFunc(copies[1:], func(a, b state.Copy) int {
+		return state.GetOverlapCost(current.Members[a.Node], first) - state.GetOverlapCost(current.Members[b.Node], first)
 	})
-	return []Copy{copies[0], second}
+	return []state.Copy{copies[0], second}
 }

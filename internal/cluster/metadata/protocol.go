@@ -8,21 +8,13 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
-const (
-	// leaderCallTimeout limits one attempt of a call to the leader. It exceeds maxHeartbeatHold.
-	leaderCallTimeout = 2 * time.Second
-	// peerCallTimeout limits a call to a node that may be down.
-	peerCallTimeout = time.Second
-	retryDelay      = 100 * time.Millisecond
-	// Random delays of up to these times for each member keep the search for a leader from overloading
-	// the replicas that elect it.
-	retryJitterPerNode       = 4 * time.Millisecond
-	rediscoveryJitterPerNode = 40 * time.Millisecond
-)
+// rediscoveryJitterPerNode is state.RetryJitterPerNode for discovery rounds.
+const rediscoveryJitterPerNode = 40 * time.Millisecond
 
 // Methods that every node serves.
 var (
@@ -59,7 +51,7 @@ type discoverRequest struct {
 }
 
 type discoverResponse struct {
-	Self Member
+	Self state.Member
 	// LatestFormat is the latest format version that the node reads.
 	LatestFormat model.FormatVersion
 	// Record is nil if the node belongs to no cluster.
@@ -81,7 +73,7 @@ type discoverResponse struct {
 type pingResponse struct {
 	Process  model.Process
 	Version  uint64
-	Counters Counters
+	Counters state.Counters
 	// ClusterReading is zero if the node has no cluster time.
 	ClusterReading time.Duration
 	WallReading    time.Duration
@@ -102,7 +94,7 @@ type heartbeatRequest struct {
 	Process   model.Process
 	Version   uint64
 	ClockSkew time.Duration
-	Status    NodeStatus
+	Status    state.NodeStatus
 	// Time is the node's cluster time before it built Status.
 	Time model.Time `cbor:",omitempty"`
 	// LatestFormat is the latest format version that the process reads.
@@ -147,7 +139,7 @@ type operationResponse struct {
 	Version   uint64
 	Rejection string `cbor:",omitempty"`
 	// Stream is the result of OpenStream, and Rules that of ChangeIdentity.
-	Stream *Stream              `cbor:",omitempty"`
+	Stream *state.Stream        `cbor:",omitempty"`
 	Rules  *model.IdentityRules `cbor:",omitempty"`
 	// ExpiredAt is the leader's time if a command was past its deadline and has never been applied.
 	ExpiredAt model.Time `cbor:",omitempty"`
@@ -159,7 +151,7 @@ type operationResponse struct {
 
 type statusResponse struct {
 	consensus.Redirect
-	Status *ClusterStatus
+	Status *state.ClusterStatus
 	// Version is the version of the state that Status describes.
 	Version uint64
 }
@@ -170,7 +162,7 @@ type countersRequest struct {
 
 type polledCounters struct {
 	Process  model.Process
-	Counters Counters
+	Counters state.Counters
 }
 
 type countersResponse struct {
@@ -184,7 +176,7 @@ type countersResponse struct {
 func callLeader[Request, Response any, Pointer consensus.LeaderResponse[Response]](
 	ctx context.Context, s *Service, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	timeout := leaderCallTimeout + method.ExtraHoldTime
+	timeout := state.LeaderCallTimeout + method.ExtraHoldTime
 	response, err := consensus.CallLeader[Request, Response, Pointer](ctx, s.client, method, request, timeout)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
@@ -228,22 +220,14 @@ func callEach[Target, Response any](
 }
 
 // pingMembers returns the responses of those of members that respond within timeout.
-func (s *Service) pingMembers(ctx context.Context, members []*Member, timeout time.Duration) []*pingResponse {
-	return callEach(ctx, members, timeout, func(ctx context.Context, member *Member) (*pingResponse, error) {
+func (s *Service) pingMembers(ctx context.Context, members []*state.Member, timeout time.Duration) []*pingResponse {
+	return callEach(ctx, members, timeout, func(ctx context.Context, member *state.Member) (*pingResponse, error) {
 		response, err := pingMethod.Call(ctx, s.config.Transport, member.GetPeer(), &transport.Empty{})
 		if err == nil {
 			response.receivedAt = s.getMonotonicTime()
 		}
 		return response, err
 	})
-}
-
-func listAddresses(members []*Member) []string {
-	addresses := make([]string, len(members))
-	for index, member := range members {
-		addresses[index] = member.Address
-	}
-	return addresses
 }
 
 func (s *Service) registerHandlers() {
@@ -261,7 +245,7 @@ func (s *Service) registerHandlers() {
 		return response, nil
 	})
 	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {
-		return &snapshotResponse{Snapshot: encodeSnapshot(s.GetState())}, nil
+		return &snapshotResponse{Snapshot: state.EncodeSnapshot(s.GetState())}, nil
 	})
 	stateCopyMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*stateCopy, error) {
 		return s.getStartCopy(), nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -15,24 +16,24 @@ import (
 type clusterRecord struct {
 	// Version is zero in the record from which a new cluster's first leader builds the state.
 	Version       uint64
-	Configuration configuration
-	MetadataGroup Group
+	Configuration state.Configuration
+	MetadataGroup state.Group
 	// Members holds the nodes of MetadataGroup.
-	Members []*Member
+	Members []*state.Member
 	// LogStart is State.getLogStart. It is zero, and Overrides is nil, if a node of format version 5 has built or
 	// forwarded the record.
 	LogStart  model.Time `cbor:",omitempty"`
 	Overrides *overrides `cbor:",omitempty"`
 	// Version4Expiry is only read, by migrateState.
-	Version4Expiry *Expiry `cbor:",omitempty"`
+	Version4Expiry *state.Expiry `cbor:",omitempty"`
 }
 
-func newClusterRecord(state *State) *clusterRecord {
-	record := &clusterRecord{Version: state.Version, Configuration: state.getConfiguration()}
-	record.LogStart, record.Overrides = state.getLogStart(), state.getOverrides()
+func newClusterRecord(state *state.State) *clusterRecord {
+	record := &clusterRecord{Version: state.Version, Configuration: state.GetConfiguration()}
+	record.LogStart, record.Overrides = getLogStart(state), getOverrides(state)
 	record.MetadataGroup = state.MetadataGroup
 	record.MetadataGroup.Leader = ""
-	for _, member := range state.lookUpMembers(state.MetadataGroup.listNodes()) {
+	for _, member := range state.LookUpMembers(state.MetadataGroup.ListNodes()) {
 		stable := *member
 		stable.IsDown = false
 		record.Members = append(record.Members, &stable)
@@ -40,9 +41,9 @@ func newClusterRecord(state *State) *clusterRecord {
 	return record
 }
 
-func (r *clusterRecord) buildState() *State {
-	state := new(State).clone()
-	state.setConfiguration(r.Configuration)
+func (r *clusterRecord) buildState() *state.State {
+	state := new(state.State).Clone()
+	state.SetConfiguration(r.Configuration)
 	state.MetadataGroup = r.MetadataGroup
 	for _, member := range r.Members {
 		state.Members[member.Process.Node] = member
@@ -60,7 +61,7 @@ func (r *clusterRecord) hasSameContent(other *clusterRecord) bool {
 func (s *Service) getRecord() *clusterRecord { return cmp.Or(s.record.Load(), &clusterRecord{}) }
 
 func (s *Service) setRecord(record *clusterRecord) {
-	s.excludeEarlierReleases(resolveFormat(record.Configuration.FormatVersion))
+	s.excludeEarlierReleases(state.ResolveFormat(record.Configuration.FormatVersion))
 	s.record.Store(record)
 }
 
@@ -78,26 +79,26 @@ func (s *Service) replaceRecord(record *clusterRecord) {
 
 // checkRecord returns an error if this process may not be part of the cluster that record describes.
 func (s *Service) checkRecord(record *clusterRecord) error {
-	if slices.Contains(record.Configuration.Removed, s.config.Self.getReplica()) {
-		return ErrRemoved
+	if slices.Contains(record.Configuration.Removed, s.config.Self.GetReplica()) {
+		return state.ErrRemoved
 	}
 	if version := record.Configuration.FormatVersion; version > model.LatestFormatVersion {
 		return fmt.Errorf("the cluster has format version %d, but this build supports versions up to %d",
 			version, model.LatestFormatVersion)
 	}
-	return checkSettingsMatch(s.config.Settings, record.Configuration.Settings)
+	return state.CheckSettingsMatch(s.config.Settings, record.Configuration.Settings)
 }
 
 // declarePlacements tells package consensus where the groups of state belong.
-func (s *Service) declarePlacements(state *State) {
+func (s *Service) declarePlacements(state *state.State) {
 	var readded []consensus.Peer
 	for _, removed := range state.Removed {
 		if member := state.Members[removed.Node]; member != nil {
 			readded = append(readded, consensus.Peer{Node: removed.Node, Address: member.Address})
 		}
 	}
-	for id, group := range state.iterateGroups {
-		placement := state.getPlacement(group)
+	for id, group := range state.IterateGroups {
+		placement := getPlacement(state, group)
 		placement.Readded = readded
 		for _, node := range group.Voters {
 			if member := state.Members[node]; member != nil && member.IsDown {
@@ -114,13 +115,13 @@ func (s *Service) declareMetadataGroup(record *clusterRecord, responders []*disc
 	state := record.buildState()
 	for node, entry := range s.listAnnouncements() {
 		if state.Members[node] != nil && !entry.IsWaiting {
-			state.editMember(node).Address = entry.Address
+			state.EditMember(node).Address = entry.Address
 		}
 	}
 	for _, responder := range responders {
 		state.Members[responder.Self.Process.Node] = &responder.Self
 	}
-	placement := state.getPlacement(&state.MetadataGroup)
+	placement := getPlacement(state, &state.MetadataGroup)
 	placement.ListPendingWitnesses = s.newWitnessLister(record)
 	s.config.Consensus.SetPlacement(consensus.MetadataGroup, placement)
 }

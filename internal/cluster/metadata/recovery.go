@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -35,42 +36,33 @@ func countRecoveries(version uint64) uint64 { return version / recoveryVersionGa
 
 // prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
 func (s *Service) prepareLeadership(ctx context.Context) error {
-	state, record := s.machine.getState(), s.record.Load()
-	if state.Version == 0 {
-		state = record.buildState()
+	current, record := s.machine.getState(), s.record.Load()
+	if current.Version == 0 {
+		current = record.buildState()
 	}
 	if s.clock.getReading() == 0 {
-		if err := s.startClock(ctx, s.locateMembers(state)); err != nil {
+		if err := s.startClock(ctx, s.locateMembers(current)); err != nil {
 			return err
 		}
 	}
-	s.clock.advanceTo(convertToReading(state.Time))
+	s.clock.advanceTo(convertToReading(current.Time))
 	switch {
 	// If a witness has a newer version than the first leader, every replica has an old disk.
 	case s.machine.isRecoveryNeeded(),
-		(record.Version > state.Version || s.hasNewerWitnessCopy(state)) && s.GetState().Version == 0:
-		return s.recoverState(ctx, state)
-	case state.Version != 0:
+		(record.Version > current.Version || s.hasNewerWitnessCopy(current)) && s.GetState().Version == 0:
+		return s.recoverState(ctx, current)
+	case current.Version != 0:
 		return nil
 	case record.Version != 0:
 		return errNoState
 	}
-	state.Version = 1
-	state.setOrigin(s.GetTime())
-	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
-}
-
-// setOrigin sets the times of a new cluster's first version.
-func (s *State) setOrigin(now model.Time) {
-	s.Time = now
-	s.advanceFrontier(s.Settings.GetEpoch(now) - frontierDelay)
-	s.Settings.Origin = s.Settings.GetInterval(s.Settings.GetEpochStart(s.Frontier + 1)).From
-	s.Reported, s.CompleteCursor, s.Cursor = s.Settings.Origin, s.Settings.Origin, s.Settings.Origin
-	s.IndexWatermark = s.GetIndexWatermark()
+	current.Version = 1
+	current.SetOrigin(s.GetTime())
+	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(current)})
 }
 
 // startClock sets cluster time from the clocks of a majority of the metadata group and of some other members.
-func (s *Service) startClock(ctx context.Context, state *State) error {
+func (s *Service) startClock(ctx context.Context, state *state.State) error {
 	pings, voterCount := s.sampleClocks(ctx, state)
 	if 2*len(pings) <= voterCount {
 		return fmt.Errorf("only %d clocks were read, and the metadata group has %d voters", len(pings), voterCount)
@@ -88,50 +80,50 @@ func (s *Service) startClock(ctx context.Context, state *State) error {
 
 // recoverState continues after a forced reconfiguration from the newest version that a reachable
 // member has, so that no stream, seal or frontier on which a survivor has acted is forgotten.
-func (s *Service) recoverState(ctx context.Context, state *State) error {
-	if received := s.GetState(); received.Version > state.Version {
-		state = received
+func (s *Service) recoverState(ctx context.Context, current *state.State) error {
+	if received := s.GetState(); received.Version > current.Version {
+		current = received
 	}
-	if state.Version == 0 {
-		state = s.addDiscoveredPeers(state)
+	if current.Version == 0 {
+		current = s.addDiscoveredPeers(current)
 	}
-	state, err := s.fetchNewestState(ctx, state)
-	if err == nil && (state.Version == 0 && s.machine.isRecoveryNeeded() || s.hasNewerWitnessCopy(state)) {
-		state, err = s.recoverStateFromCopy(ctx, state)
+	current, err := s.fetchNewestState(ctx, current)
+	if err == nil && (current.Version == 0 && s.machine.isRecoveryNeeded() || s.hasNewerWitnessCopy(current)) {
+		current, err = s.recoverStateFromCopy(ctx, current)
 	}
 	if err != nil {
 		return err
 	}
-	if state.Version == 0 {
+	if current.Version == 0 {
 		return errNoState
 	}
-	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", state.Version)
-	s.clock.advanceTo(convertToReading(state.Time))
-	state = state.clone()
-	s.getRecord().restoreLaterSettings(state)
-	state.startTerm(rand.Uint64(), true)
-	state.Version += recoveryVersionGap
-	state.LastStreamID += recoveryStreamIDGap
-	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(state)})
+	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", current.Version)
+	s.clock.advanceTo(convertToReading(current.Time))
+	current = current.Clone()
+	s.getRecord().restoreLaterSettings(current)
+	current.StartTerm(rand.Uint64(), true)
+	current.Version += recoveryVersionGap
+	current.LastStreamID += recoveryStreamIDGap
+	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(current)})
 }
 
 // fetchNewestState returns the newest state of the running members, or state if none is newer.
-func (s *Service) fetchNewestState(ctx context.Context, state *State) (*State, error) {
+func (s *Service) fetchNewestState(ctx context.Context, current *state.State) (*state.State, error) {
 	for {
-		pings := s.pingMembers(ctx, s.locateMembers(state).listMembers(), recoveryTimeout)
+		pings := s.pingMembers(ctx, s.locateMembers(current).ListMembers(), recoveryTimeout)
 		if len(pings) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
 		newest := slices.MaxFunc(pings, func(a, b *pingResponse) int { return cmp.Compare(a.Version, b.Version) })
-		if newest.Version <= state.Version {
-			return state, nil
+		if newest.Version <= current.Version {
+			return current, nil
 		}
-		peer := s.locateMembers(state).GetPeer(newest.Process.Node)
+		peer := s.locateMembers(current).GetPeer(newest.Process.Node)
 		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
 		if err != nil {
 			return nil, err
 		}
-		if state, err = applyDeltas(state, response.Snapshot); err != nil {
+		if current, err = state.ApplyDeltas(current, response.Snapshot); err != nil {
 			return nil, err
 		}
 	}
@@ -159,25 +151,25 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		return err
 	}
 	s.waitForRegistrations(ctx, moved)
-	state := s.GetState()
-	err := s.forceShards(ctx, state, nodes)
+	current := s.GetState()
+	err := s.forceShards(ctx, current, nodes)
 	// A node that has moved joins only once its old address is fenced, which a change of leader delays.
-	if err != nil && !state.hasAddresses(moved) && ctx.Err() == nil {
+	if err != nil && !hasAddresses(current, moved) && ctx.Err() == nil {
 		s.waitForRegistrations(ctx, moved)
-		state = s.GetState()
-		err = s.forceShards(ctx, state, nodes)
+		current = s.GetState()
+		err = s.forceShards(ctx, current, nodes)
 	}
 	// Members that have restarted too may know only lost nodes, and join once the leader has marked them down.
 	for start := time.Now(); err != nil && hasOnlyCopy && time.Since(start) < registrationTimeout; {
-		if host.Sleep(ctx, retryDelay) != nil {
+		if host.Sleep(ctx, state.RetryDelay) != nil {
 			break
 		}
-		state = s.GetState()
-		err = s.forceShards(ctx, state, nodes)
+		current = s.GetState()
+		err = s.forceShards(ctx, current, nodes)
 	}
 	// After a restart without a metadata quorum, resumeLossRecovery finds the declaration in the record.
-	for err == nil && s.record.Load().Version < state.Version {
-		err = host.Sleep(ctx, retryDelay)
+	for err == nil && s.record.Load().Version < current.Version {
+		err = host.Sleep(ctx, state.RetryDelay)
 	}
 	return err
 }
@@ -186,28 +178,28 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 func (s *Service) waitForRegistrations(ctx context.Context, moved map[model.NodeID]announcement) {
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
-	_ = s.waitForState(ctx, func(state *State) bool { // The caller reports a node that is still missing.
-		return state.hasAddresses(moved) && state.IsRegistered(s.config.Self.Process)
+	_ = s.waitForState(ctx, func(state *state.State) bool { // The caller reports a node that is still missing.
+		return hasAddresses(state, moved) && state.IsRegistered(s.config.Self.Process)
 	})
 }
 
-func (s *State) hasAddresses(moved map[model.NodeID]announcement) bool {
+func hasAddresses(state *state.State, moved map[model.NodeID]announcement) bool {
 	for node, entry := range moved {
-		if member := s.Members[node]; member != nil && member.Address != entry.Address {
+		if member := state.Members[node]; member != nil && member.Address != entry.Address {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *Service) forceShards(ctx context.Context, state *State, lost []model.NodeID) error {
+func (s *Service) forceShards(ctx context.Context, current *state.State, lost []model.NodeID) error {
 	var shards errgroup.Group
-	for shard, group := range state.Shards {
-		if len(group.Voters) >= groupSize {
+	for shard, group := range current.Shards {
+		if len(group.Voters) >= state.GroupSize {
 			continue // If a lost node blocks the group nevertheless, resumeLossRecovery forces it.
 		}
 		shards.Go(func() error {
-			return s.forceGroup(ctx, state, consensus.GetShardGroup(model.Shard(shard)), &state.Shards[shard], lost)
+			return s.forceGroup(ctx, current, consensus.GetShardGroup(model.Shard(shard)), &current.Shards[shard], lost)
 		})
 	}
 	return shards.Wait()
@@ -215,19 +207,19 @@ func (s *Service) forceShards(ctx context.Context, state *State, lost []model.No
 
 // recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.
 func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID) error {
-	state, record, hasState := s.getStoredState(), s.getRecord(), s.GetState().Version != 0
-	if err := s.checkDeclaration(ctx, state, lost); err != nil {
+	current, record, hasState := s.getStoredState(), s.getRecord(), s.GetState().Version != 0
+	if err := s.checkDeclaration(ctx, current, lost); err != nil {
 		return err
 	}
-	if !hasState && record.Version > state.Version {
-		state = record.buildState()
+	if !hasState && record.Version > current.Version {
+		current = record.buildState()
 	}
 	startVersion := s.GetState().Version
-	state, err := s.substituteStateCopy(ctx, state, lost)
+	current, err := s.substituteStateCopy(ctx, current, lost)
 	if err != nil {
 		return err
 	}
-	err = s.forceGroup(ctx, state, consensus.MetadataGroup, &state.MetadataGroup, lost)
+	err = s.forceGroup(ctx, current, consensus.MetadataGroup, &current.MetadataGroup, lost)
 	// A leader may have been elected meanwhile, while state had the previous addresses of its voters.
 	if err != nil && (s.GetState().Version == startVersion || !s.hasLeaderContact()) {
 		return err
@@ -236,14 +228,14 @@ func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID)
 		return nil
 	}
 	// The first check may have lacked some of the members.
-	if err := s.waitForState(ctx, func(state *State) bool { return state.Version != 0 }); err != nil {
+	if err := s.waitForState(ctx, func(state *state.State) bool { return state.Version != 0 }); err != nil {
 		return err
 	}
 	return s.checkDeclaration(ctx, s.GetState(), lost)
 }
 
 // checkDeclaration returns the error of checkNodesLost as an ErrRejected.
-func (s *Service) checkDeclaration(ctx context.Context, state *State, lost []model.NodeID) error {
+func (s *Service) checkDeclaration(ctx context.Context, state *state.State, lost []model.NodeID) error {
 	if err := s.checkNodesLost(ctx, state, lost); err != nil {
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	}
@@ -261,14 +253,15 @@ func (s *Service) resumeLossRecovery(ctx context.Context) error {
 			state = record.buildState()
 		}
 		statuses, isBlocked := s.config.Consensus.ListStatuses(), map[consensus.GroupID]bool{}
-		for id, group := range state.iterateGroups {
+		for id, group := range state.IterateGroups {
 			index := slices.IndexFunc(statuses, func(status consensus.GroupStatus) bool { return status.Group == id })
 			isVoter := index >= 0 && slices.Contains(group.Voters, s.config.Self.Process.Node)
 			if !isVoter || id != consensus.MetadataGroup && !s.hasLeaderContact() {
 				continue
 			}
-			lost := state.listBlockingNodes(group, statuses[index])
-			if isBlocked[id] = len(lost) > 0; !isBlocked[id] || !wasBlocked[id] {
+			lost := listBlockingNodes(state, group, statuses[index])
+			isBlocked[id] = len(lost) > 0
+			if !isBlocked[id] || !wasBlocked[id] {
 				continue
 			}
 			forceContext, cancel := context.WithTimeout(ctx, 2*lossCheckInterval)
@@ -285,19 +278,21 @@ func (s *Service) resumeLossRecovery(ctx context.Context) error {
 // listBlockingNodes returns the removed nodes in the membership of a leaderless replica of group. It
 // returns none if that membership lacks one of group.Voters that is down: the replica may then be from an
 // old disk, and forcing it would split the group.
-func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (lost []model.NodeID) {
+func listBlockingNodes(current *state.State, group *state.Group, status consensus.GroupStatus) (lost []model.NodeID) {
 	// A live voter may have left since the last report. ForceReconfiguration requires its response.
 	unknownVoters := slices.DeleteFunc(slices.Clone(group.Voters), func(node model.NodeID) bool {
-		return s.Members[node].isLive()
+		return current.Members[node].IsLive()
 	})
 	for _, replica := range status.Replicas {
 		// A node that has rejoined under a removed ID may hold committed entries. Store IDs cannot
 		// distinguish the two, because a replica inherits that of the replica that it replaces.
-		isRemoved := slices.ContainsFunc(s.Removed, func(removed Replica) bool { return removed.Node == replica.Node })
-		if isRemoved && s.Members[replica.Node] == nil {
+		isRemoved := slices.ContainsFunc(current.Removed, func(removed state.Replica) bool {
+			return removed.Node == replica.Node
+		})
+		if isRemoved && current.Members[replica.Node] == nil {
 			lost = append(lost, replica.Node)
 		} else {
-			unknownVoters = excludeNode(unknownVoters, replica.Node)
+			unknownVoters = state.ExcludeNode(unknownVoters, replica.Node)
 		}
 	}
 	if status.Leader != "" || len(unknownVoters) > 0 {
@@ -309,10 +304,10 @@ func (s *State) listBlockingNodes(group *Group, status consensus.GroupStatus) (l
 // GetLastKnownState is GetState for a node that may be unable to join because the cluster has no
 // quorum. The result may be stale, or list only the members of the metadata group, or be empty.
 // It has the addresses that members have announced but could not register.
-func (s *Service) GetLastKnownState() *State { return s.locateMembers(s.getStoredState()) }
+func (s *Service) GetLastKnownState() *state.State { return s.locateMembers(s.getStoredState()) }
 
 // getStoredState is GetLastKnownState with the registered addresses.
-func (s *Service) getStoredState() *State {
+func (s *Service) getStoredState() *state.State {
 	if state := s.GetState(); state.Version != 0 {
 		return state
 	}
@@ -323,45 +318,45 @@ func (s *Service) getStoredState() *State {
 	return state
 }
 
-func (s *Service) checkNodesLost(ctx context.Context, state *State, nodes []model.NodeID) error {
+func (s *Service) checkNodesLost(ctx context.Context, current *state.State, nodes []model.NodeID) error {
 	if len(nodes) == 0 {
 		return errors.New("no node is named")
 	}
-	members := state.lookUpMembers(nodes)
+	members := current.LookUpMembers(nodes)
 	for node, entry := range s.listAnnouncements() {
 		if slices.Contains(nodes, node) {
-			members = append(members, &Member{Process: model.Process{Node: node}, Address: entry.Address})
+			members = append(members, &state.Member{Process: model.Process{Node: node}, Address: entry.Address})
 		}
 	}
 	if slices.Contains(nodes, s.config.Self.Process.Node) {
 		members = append(members, &s.config.Self)
 	}
-	for _, ping := range s.pingMembers(ctx, members, peerCallTimeout) {
+	for _, ping := range s.pingMembers(ctx, members, state.PeerCallTimeout) {
 		if slices.Contains(nodes, ping.Process.Node) {
 			return fmt.Errorf("node %q %w", ping.Process.Node, errNodeRunning)
 		}
 	}
-	if state.Version == 0 && len(state.Members) > 0 {
+	if current.Version == 0 && len(current.Members) > 0 {
 		return nil // state lists only the members of the metadata group.
 	}
-	return state.checkNodesKnown(nodes...)
+	return checkNodesKnown(current, nodes...)
 }
 
 // forceGroup lets group continue on its other replicas if it has no quorum without lost.
 func (s *Service) forceGroup(
-	ctx context.Context, state *State, id consensus.GroupID, group *Group, lost []model.NodeID,
+	ctx context.Context, current *state.State, id consensus.GroupID, group *state.Group, lost []model.NodeID,
 ) error {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
-	state = s.locateMembers(state)
-	members := state.lookUpMembers(group.listNodes())
+	current = s.locateMembers(current)
+	members := current.LookUpMembers(group.ListNodes())
 	survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost))
 	switch {
 	case len(group.Founders) == 0:
 		return nil
-	case survivorCount == 0 && state.Version == 0:
+	case survivorCount == 0 && current.Version == 0:
 		return fmt.Errorf("%w: this node has no copy of the metadata: use another node", ErrRejected)
 	case survivorCount == 0:
-		members = slices.DeleteFunc(state.listMembers(), func(member *Member) bool { return member.IsDown })
+		members = slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool { return member.IsDown })
 	}
 	if pending := slices.DeleteFunc(s.newWitnessLister(s.getRecord())(), isLost); len(pending) > 0 {
 		return fmt.Errorf("nodes %v may know a newer metadata group, do not respond, and are not declared lost", pending)
@@ -370,8 +365,8 @@ func (s *Service) forceGroup(
 	// A tombstone keeps the membership of its time, which may name nodes that have been removed since. A surviving
 	// metadata voter has a newer membership, and its state may be too old to list a node that has been added again.
 	lost = slices.Clip(lost)
-	for _, removed := range state.Removed {
-		if state.Members[removed.Node] == nil && (id != consensus.MetadataGroup || survivorCount == 0) {
+	for _, removed := range current.Removed {
+		if current.Members[removed.Node] == nil && (id != consensus.MetadataGroup || survivorCount == 0) {
 			lost = append(lost, removed.Node)
 		}
 	}

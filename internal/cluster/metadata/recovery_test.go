@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -26,7 +27,7 @@ func TestTombstoneThatNamesARemovedNodeDoesNotBlockDeclareLost(t *testing.T) {
 		c.crashNodes(c.nodes[3:6]...)
 		require.NoError(c, operator.DeclareLost(c.newContext(), []model.NodeID{"node3", "node4", "node5"}))
 		c.waitUntil("every shard has a leader", func() bool {
-			return !slices.ContainsFunc(operator.GetState().Shards, func(shard Group) bool { return shard.Leader == "" })
+			return !slices.ContainsFunc(operator.GetState().Shards, func(shard state.Group) bool { return shard.Leader == "" })
 		})
 	})
 }

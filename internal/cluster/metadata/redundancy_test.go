@@ -8,38 +8,45 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 func TestOwnCopiesWaitOnlyForWhatLiveMembersCanRestore(t *testing.T) {
-	state := startControlLoop(t, newTestState(t, 3)).state.clone()
+	current := startControlLoop(t, statetest.NewState(t, 3)).state.Clone()
 	self := consensus.Peer{Node: "node0"}
 	voter, learner := consensus.ReplicaStatus{Peer: self}, consensus.ReplicaStatus{Peer: self, IsLearner: true}
 	var statuses []consensus.GroupStatus
-	for id := range state.iterateGroups {
+	for id := range current.IterateGroups {
 		statuses = append(statuses, consensus.GroupStatus{Group: id, Replicas: []consensus.ReplicaStatus{voter}})
 	}
-	state.MetadataGroup.Desired = []model.NodeID{"node0", "node1", "node2"}
-	require.NoError(t, state.checkCopies("node0", statuses))
+	current.MetadataGroup.Desired = []model.NodeID{"node0", "node1", "node2"}
+	require.NoError(t, checkCopies(current, "node0", statuses))
 
 	behind := slices.Clone(statuses)
 	behind[0].WaitingFor, behind[1].Replicas = "log entries", []consensus.ReplicaStatus{voter, learner}
-	state.Streams[1] = &Stream{IsSealed: true, Copies: []Copy{{Node: "node0"}, {Node: "node1", IsConfirmed: true}}}
-	require.ErrorContains(t, state.checkCopies("node0", behind[:len(behind)-1]), "1 stream copies and 3 Raft replicas")
+	current.Streams[1] = &state.Stream{
+		IsSealed: true, Copies: []state.Copy{{Node: "node0"}, {Node: "node1", IsConfirmed: true}},
+	}
+	require.ErrorContains(t, checkCopies(current, "node0", behind[:len(behind)-1]), "1 stream copies and 3 Raft replicas")
 
-	state.editMember("node1").IsDown = true
-	require.ErrorContains(t, state.checkCopies("node0", behind), "0 stream copies and 2 Raft replicas")
-	state.editMember("node2").IsDown = true
-	require.NoError(t, state.checkCopies("node0", behind))
+	current.EditMember("node1").IsDown = true
+	require.ErrorContains(t, checkCopies(current, "node0", behind), "0 stream copies and 2 Raft replicas")
+	current.EditMember("node2").IsDown = true
+	require.NoError(t, checkCopies(current, "node0", behind))
 }
 
 func TestOwnCheckpointsWaitForALiveHolder(t *testing.T) {
-	state := newTestState(t, 3)
-	state.CheckpointTime, state.Checkpoints[5].Holders = state.Time.Add(time.Minute), []model.NodeID{"node0", "node1"}
-	outdated := []CheckpointRange{{Partition: 5, To: state.Time}}
-	require.ErrorContains(t, state.checkCheckpoints("node0", outdated), "1 checkpoints")
-	require.NoError(t, state.checkCheckpoints("node0", []CheckpointRange{{Partition: 5, To: state.CheckpointTime}}))
-	require.NoError(t, state.checkCheckpoints("node2", nil))
-	state.editMember("node1").IsDown = true
-	require.NoError(t, state.checkCheckpoints("node0", nil))
+	current := statetest.NewState(t, 3)
+	current.CheckpointTime, current.Checkpoints[5].Holders = current.Time.Add(time.Minute), []model.NodeID{
+		"node0", "node1",
+	}
+	outdated := []state.CheckpointRange{{Partition: 5, To: current.Time}}
+	require.ErrorContains(t, checkCheckpoints(current, "node0", outdated), "1 checkpoints")
+	require.NoError(t, checkCheckpoints(current, "node0",
+		[]state.CheckpointRange{{Partition: 5, To: current.CheckpointTime}}))
+	require.NoError(t, checkCheckpoints(current, "node2", nil))
+	current.EditMember("node1").IsDown = true
+	require.NoError(t, checkCheckpoints(current, "node0", nil))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,20 +17,7 @@ const (
 	minRefusalDuration = 2 * time.Second
 )
 
-// getLag returns the time since the close of a window that opened at cursor.
-func (s *State) getLag(cursor model.Time) time.Duration {
-	return max(0, s.Time.Sub(cursor)-s.Settings.Window)
-}
-
-// GetExcessLag returns the decision lag beyond that of a cluster that keeps up.
-func (s *State) GetExcessLag() time.Duration {
-	return max(0, s.getLag(s.CompleteCursor)-getNormalLag(s))
-}
-
-// isLagInStoring reports whether most of the excess lag follows assembly.
-func (s *State) isLagInStoring() bool { return s.Reported.Sub(s.CompleteCursor) > s.GetExcessLag()/2 }
-
-func (c *controller) updateRefusal(state *State, now time.Duration) {
+func (c *controller) updateRefusal(state *state.State, now time.Duration) {
 	c.pacer.addSample(state, c.nodes)
 	state.MaxSpanRate = c.pacer.getMaxSpanRate(state)
 	reason := findExcessiveLag(state)
@@ -45,13 +33,13 @@ func (c *controller) updateRefusal(state *State, now time.Duration) {
 }
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
-func (c *controller) findFullBudget(state *State) string {
+func (c *controller) findFullBudget(state *state.State) string {
 	if slices.ContainsFunc(state.Shards, c.isStoreFull) {
 		return "the store is at its byte budget"
 	}
 	var fullNode model.NodeID
 	for id, node := range c.nodes {
-		if node.status.IsAssemblyFull && state.Members[id].isLive() {
+		if node.status.IsAssemblyFull && state.Members[id].IsLive() {
 			fullNode = max(fullNode, id)
 		}
 	}
@@ -63,11 +51,11 @@ func (c *controller) findFullBudget(state *State) string {
 
 // findExcessiveLag returns the reason for refusal if decisions are too far behind, or "".
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
-func findExcessiveLag(state *State) string {
+func findExcessiveLag(state *state.State) string {
 	switch {
-	case state.GetExcessLag() <= state.getRefusalLag():
+	case state.GetExcessLag() <= state.GetRefusalLag():
 		return ""
-	case state.isLagInStoring():
+	case state.IsLagInStoring():
 		return storingLagReason
 	}
 	return assemblyLagReason

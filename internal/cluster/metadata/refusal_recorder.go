@@ -4,25 +4,16 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
-
-// refusalMargin is the time for which records stay marked after a refusal, a node's failure or an outage of the
-// metadata. It is a Collector's longest default backoff, and exceeds a lease.
-const refusalMargin = 45 * time.Second
-
-// newRefusalPeriod returns the period that is recorded for a fault from start to end.
-func newRefusalPeriod(start, end model.Time) model.TimeRange {
-	return model.TimeRange{From: start, To: end.Add(refusalMargin)}
-}
 
 // refusalRecorder holds the refusals of one node until State.Refusals has them.
 type refusalRecorder struct {
 	mutex             sync.Mutex
-	pending           RefusalHistory
-	pendingRejections RejectionPeriods
+	pending           state.RefusalHistory
+	pendingRejections state.RejectionPeriods
 	// waitCounts has the number of requests that wait for their commit, by the result of BeginCommitWait.
 	waitCounts map[model.Time]int
 }
@@ -37,7 +28,8 @@ func (s *Service) RecordRefusal() {
 
 // addRefusalLocked records a fault from start until now. The caller must hold s.refusals.mutex.
 func (s *Service) addRefusalLocked(start model.Time) {
-	s.refusals.pending = s.refusals.pending.addRange(newRefusalPeriod(start, s.GetTime()), s.GetState().Settings.Window)
+	s.refusals.pending = s.refusals.pending.AddRange(state.NewRefusalPeriod(start, s.GetTime()),
+		s.GetState().Settings.Window)
 }
 
 // BeginCommitWait returns the argument of EndCommitWait. Until that call, the frontier stays before the current time,
@@ -45,7 +37,8 @@ func (s *Service) addRefusalLocked(start model.Time) {
 func (s *Service) BeginCommitWait() (start model.Time) {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
-	if start = s.GetTime(); s.refusals.waitCounts == nil {
+	start = s.GetTime()
+	if s.refusals.waitCounts == nil {
 		s.refusals.waitCounts = map[model.Time]int{}
 	}
 	s.refusals.waitCounts[start]++
@@ -57,7 +50,8 @@ func (s *Service) EndCommitWait(start model.Time, isCommitted bool) {
 	recorder := &s.refusals
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	if recorder.waitCounts[start]--; recorder.waitCounts[start] == 0 {
+	recorder.waitCounts[start]--
+	if recorder.waitCounts[start] == 0 {
 		delete(recorder.waitCounts, start)
 	}
 	if !isCommitted {
@@ -78,13 +72,13 @@ func (s *Service) getOldestCommitWait() (oldest model.Time) {
 }
 
 // listPendingRefusals returns NodeStatus.Refusals.
-func (s *Service) listPendingRefusals() RefusalHistory {
+func (s *Service) listPendingRefusals() state.RefusalHistory {
 	state := s.GetState()
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
 	s.refusals.pending = slices.DeleteFunc(slices.Clone(s.refusals.pending), func(times model.TimeRange) bool {
 		isFinal := times.To <= state.GetFinalRefusalsEnd()
-		return isFinal || state.Refusals.coversRange(times) || state.isExpired(times)
+		return isFinal || state.Refusals.CoversRange(times) || state.IsExpired(times)
 	})
 	return s.refusals.pending
 }

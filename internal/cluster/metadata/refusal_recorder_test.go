@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -37,7 +38,7 @@ func TestOutageOfAllNodesCountsAsRefusal(t *testing.T) {
 		outage.To = c.nodes[0].GetTime()
 		time.Sleep(time.Minute)
 		state := c.nodes[0].GetState()
-		require.True(t, state.Refusals.coversRange(outage), state.Refusals)
+		require.True(t, state.Refusals.CoversRange(outage), state.Refusals)
 		require.False(t, state.MayBePartial(outage.From.Add(-5*time.Second)))
 		c.requireMarksEnd(state, outage.To)
 	})
@@ -57,10 +58,10 @@ func TestSilenceCountsAsRefusalUntilTheLeaseEnds(t *testing.T) {
 			c.world.Isolate(victim.server)
 			require.NoError(t, victim.WaitForLeaseEnd(c.newContext()))
 			silence.To = victim.GetTime()
-			require.LessOrEqual(t, silence.To.Sub(silence.From), minLeaseDuration+2*time.Second)
+			require.LessOrEqual(t, silence.To.Sub(silence.From), state.MinLeaseDuration+2*time.Second)
 			time.Sleep(time.Minute)
 			refusals := others[0].GetState().Refusals
-			require.True(t, refusals.coversRange(silence), refusals)
+			require.True(t, refusals.CoversRange(silence), refusals)
 			c.requireMarksEnd(others[0].GetState(), silence.To)
 			require.True(t, others[0].HasLease())
 
@@ -86,7 +87,7 @@ func TestQuickRestartAfterACrashCountsAsRefusal(t *testing.T) {
 		c.crashNodes(others[0])
 		others[0].wipeDisk()
 		c.startNodes(others[0])
-		require.True(t, leader.GetState().Refusals.containsTime(refusedAt))
+		require.True(t, leader.GetState().Refusals.ContainsTime(refusedAt))
 		restartedAt := leader.GetTime()
 		time.Sleep(time.Minute)
 		c.requireMarksEnd(leader.GetState(), restartedAt)
@@ -104,10 +105,10 @@ func TestFrontierPassesARefusalOnlyTogetherWithItsRecord(t *testing.T) {
 			defer time.AfterFunc(silence, c.world.Heal).Stop()
 			refusedAt := others[0].GetTime()
 			others[0].RecordRefusal()
-			require.NoError(t, leader.waitForState(c.newContext(), func(state *State) bool {
+			require.NoError(t, leader.waitForState(c.newContext(), func(state *state.State) bool {
 				return state.GetFinalRefusalsEnd() > refusedAt
 			}))
-			require.True(t, leader.GetState().Refusals.containsTime(refusedAt), silence)
+			require.True(t, leader.GetState().Refusals.ContainsTime(refusedAt), silence)
 		})
 	}
 }
@@ -135,11 +136,11 @@ func TestRefusalInTheLastHeartbeatSurvivesAQuickRestart(t *testing.T) {
 		leader, others := c.findLeader()
 		base, process := leader.GetState(), others[0].self.Process
 		refusal := model.TimeRange{From: base.GetFinalRefusalsEnd(), To: base.GetFinalRefusalsEnd() + 1}
-		heard := &observedNode{process: process, refusals: RefusalHistory{refusal}, accountedEnd: base.Time}
-		next := base.clone()
-		next.editMember(process.Node).Process.RunID++
+		heard := &observedNode{process: process, refusals: state.RefusalHistory{refusal}, accountedEnd: base.Time}
+		next := base.Clone()
+		next.EditMember(process.Node).Process.RunID++
 		(&controller{nodes: map[model.NodeID]*observedNode{process.Node: heard}}).assumeRefusals(base, next)
-		require.True(t, next.Refusals.coversRange(refusal))
+		require.True(t, next.Refusals.CoversRange(refusal))
 	})
 }
 
@@ -156,7 +157,7 @@ func TestRemovalWaitsForClosedPortsOrMarksTheLease(t *testing.T) {
 				c.world.Isolate(removed.server)
 			}
 			require.NoError(t, operator.RemoveNode(c.newContext(), removed.getID()))
-			require.Equal(t, isCutOff, operator.GetState().Refusals.containsTime(operator.GetTime()))
+			require.Equal(t, isCutOff, operator.GetState().Refusals.ContainsTime(operator.GetTime()))
 			require.Equal(t, isCutOff, removed.HasLease())
 		})
 	}
@@ -180,11 +181,12 @@ func TestOutageAtFormatVersion3MarksTheUndecidedTraces(t *testing.T) {
 
 // requireMarksEnd requires that the marks last until one window and 45 s after faultEnd. The leader learns of that end
 // within two heartbeats and the delay of its failure detection.
-func (c *testCluster) requireMarksEnd(state *State, faultEnd model.Time) {
+func (c *testCluster) requireMarksEnd(current *state.State, faultEnd model.Time) {
 	c.Helper()
-	end := faultEnd.Add(state.Settings.Window + 45*time.Second)
-	require.True(c, state.MayAllBePartial(model.TimeRange{From: faultEnd, To: end.Add(-2 * time.Second)}), state.Refusals)
-	require.False(c, state.MayBePartial(end.Add(2*downTimeout+reconnectAllowance)), state.Refusals)
+	end := faultEnd.Add(current.Settings.Window + 45*time.Second)
+	require.True(c, current.MayAllBePartial(model.TimeRange{From: faultEnd, To: end.Add(-2 * time.Second)}),
+		current.Refusals)
+	require.False(c, current.MayBePartial(end.Add(2*state.DownTimeout+reconnectAllowance)), current.Refusals)
 }
 
 func TestRefusalAndRejectionMarkFromAWindowBeforeUntilAWindowAnd45SecondsAfter(t *testing.T) {
@@ -212,6 +214,6 @@ func TestRefusalJustBeforeACrashHasItsWholeMargin(t *testing.T) {
 		faulty.RecordRefusal()
 		c.crashNodes(faulty)
 		time.Sleep(time.Minute)
-		require.True(c, others[0].GetState().Refusals.coversRange(newRefusalPeriod(refusedAt, refusedAt)))
+		require.True(c, others[0].GetState().Refusals.CoversRange(state.NewRefusalPeriod(refusedAt, refusedAt)))
 	})
 }

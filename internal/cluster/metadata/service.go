@@ -13,17 +13,13 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
 
-// Errors with which Run stops the node.
 var (
-	ErrRemoved = errors.New(
-		"this node was removed from the cluster or declared lost: empty its data directory to add it again")
-	ErrSuperseded = errors.New("another process has registered with this node's ID")
-
 	errUnlistedDirectory = errors.New("the cluster runs from disks that are older than this node's last join, so the " +
 		"node keeps its data directory: empty it to add the node again")
 	errOutdatedGroup = errors.New("this node has followed a metadata group that has restarted from old disks: restart it")
@@ -42,7 +38,7 @@ type Service struct {
 	leader atomic.Pointer[leader]
 	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
 	hasCommittedInTerm atomic.Bool
-	statusSource       atomic.Pointer[func() NodeStatus]
+	statusSource       atomic.Pointer[func() state.NodeStatus]
 	// joined is closed once this process is registered and has cluster time.
 	joined chan struct{}
 	// removed is closed before Run returns ErrRemoved.
@@ -101,7 +97,7 @@ type Service struct {
 }
 
 type stateView struct {
-	state *State
+	state *state.State
 	// replaced is closed when a newer state arrives.
 	replaced chan struct{}
 }
@@ -114,7 +110,7 @@ func New(config Config) (*Service, error) {
 	if _, err := config.buildConfiguration(); err != nil {
 		return nil, err
 	}
-	config.Self.Options = &Options{
+	config.Self.Options = &state.Options{
 		Limits: config.Limits, TagKeys: config.TagKeys,
 		MaxSiblingCount: config.MaxSiblingCount, DurationThresholds: config.DurationThresholds,
 	}
@@ -123,20 +119,20 @@ func New(config Config) (*Service, error) {
 		joined: make(chan struct{}), removed: make(chan struct{}), isBound: make(chan struct{}),
 	}
 	s.announcements.entries = map[model.NodeID]announcement{}
-	s.view.Store(&stateView{state: &State{}, replaced: make(chan struct{})})
+	s.view.Store(&stateView{state: &state.State{}, replaced: make(chan struct{})})
 	if err := s.loadDirectory(); err != nil {
 		return nil, err
 	}
 	s.loadStateCopy()
 	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
-		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * retryJitterPerNode
+		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * state.RetryJitterPerNode
 	}
 	config.Consensus.SetPlacement(consensus.MetadataGroup, consensus.Placement{
 		ListPendingWitnesses: s.newWitnessLister(&clusterRecord{}),
 	})
-	config.Transport.EnableCallerCheck(transport.Caller(config.Self.getReplica()), func(caller transport.Caller) bool {
-		return slices.Contains(s.GetState().Removed, Replica(caller))
+	config.Transport.EnableCallerCheck(transport.Caller(config.Self.GetReplica()), func(caller transport.Caller) bool {
+		return slices.Contains(s.GetState().Removed, state.Replica(caller))
 	})
 	s.group = config.Consensus.OpenGroup(consensus.MetadataGroup, s.machine)
 	config.Transport.EnableDetours(s)
@@ -153,7 +149,7 @@ func (s *Service) Run(ctx context.Context) error {
 		err = s.runMembership(ctx)
 	}
 	s.storeExitLocation(err)
-	if errors.Is(err, ErrRemoved) {
+	if errors.Is(err, state.ErrRemoved) {
 		close(s.removed)
 	}
 	s.fetchExcludingState(ctx, err)
@@ -196,9 +192,11 @@ func (s *Service) WaitUntilJoined(ctx context.Context) error {
 
 // SetStatusSource sets the function that each heartbeat calls. getStatus must not block, and must be
 // safe for concurrent use.
-func (s *Service) SetStatusSource(getStatus func() NodeStatus) { s.statusSource.Store(&getStatus) }
+func (s *Service) SetStatusSource(getStatus func() state.NodeStatus) {
+	s.statusSource.Store(&getStatus)
+}
 
-func (s *Service) getNodeStatus() (status NodeStatus) {
+func (s *Service) getNodeStatus() (status state.NodeStatus) {
 	if getStatus := s.statusSource.Load(); getStatus != nil {
 		status = (*getStatus)()
 	}
@@ -209,10 +207,10 @@ func (s *Service) getNodeStatus() (status NodeStatus) {
 }
 
 // GetState implements View.
-func (s *Service) GetState() *State { return s.view.Load().state }
+func (s *Service) GetState() *state.State { return s.view.Load().state }
 
 // WatchState implements View.
-func (s *Service) WatchState() (*State, <-chan struct{}) {
+func (s *Service) WatchState() (*state.State, <-chan struct{}) {
 	view := s.view.Load()
 	return view.state, view.replaced
 }
@@ -236,10 +234,10 @@ func (s *Service) hasLeaderContact() bool { return s.hadLeaderContact(0) }
 // hadLeaderContact reports whether hasLeaderContact was true within the last maxAge.
 func (s *Service) hadLeaderContact(maxAge time.Duration) bool {
 	contactAt := s.contactAt.Load()
-	return contactAt != nil && time.Since(*contactAt) < maxAge+downTimeout+s.GetState().getHeartbeatExtension()
+	return contactAt != nil && time.Since(*contactAt) < maxAge+state.DownTimeout+s.GetState().GetHeartbeatExtension()
 }
 
-func (s *Service) waitForState(ctx context.Context, isReached func(*State) bool) error {
+func (s *Service) waitForState(ctx context.Context, isReached func(*state.State) bool) error {
 	for {
 		state, replaced := s.WatchState()
 		if isReached(state) {
@@ -256,7 +254,7 @@ func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
 	previous := s.view.Load()
-	state, err := applyDeltas(previous.state, encodedDeltas...)
+	state, err := state.ApplyDeltas(previous.state, encodedDeltas...)
 	if err != nil || state == previous.state {
 		return err
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 )
 
 // ServiceLimitChange is an operator's choice for one service.
@@ -23,33 +23,26 @@ func (s *Service) SetServiceLimit(ctx context.Context, change ServiceLimitChange
 	return err
 }
 
-func (s *State) setServiceLimit(change *ServiceLimitChange) error {
+func setServiceLimit(state *state.State, change *ServiceLimitChange) error {
 	name, manualCount := quota.NormalizeName(change.Service), 0
-	for other, limit := range s.ServiceLimits {
+	for other, limit := range state.ServiceLimits {
 		if other != name && limit.Mode != quota.Automatic {
 			manualCount++
 		}
 	}
 	switch {
 	case change.Mode == quota.Automatic:
-		delete(s.ServiceLimits, name)
+		delete(state.ServiceLimits, name)
 	case manualCount >= quota.MaxLimitCount:
 		return fmt.Errorf("operators have set the limits of %d services, which is the maximum", manualCount)
 	case change.Mode == quota.Fixed && change.SpansPerSecond == 0:
-		s.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: s.Time}
+		state.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: state.Time}
 	default:
-		s.ServiceLimits[name] = &quota.Limit{
-			Mode: change.Mode, Since: s.Time, SpansPerSecond: change.SpansPerSecond, AdmittedShare: 1,
+		state.ServiceLimits[name] = &quota.Limit{
+			Mode: change.Mode, Since: state.Time, SpansPerSecond: change.SpansPerSecond, AdmittedShare: 1,
 		}
 	}
 	return nil
-}
-
-// ListLimitedServices returns the names of the services whose limits reject spans, in ascending order.
-func (s *State) ListLimitedServices() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.ServiceLimits)), func(name string) bool {
-		return !s.ServiceLimits[name].IsActive()
-	})
 }
 
 // addDeliveries counts each report of node once, however many heartbeats have it.
@@ -65,9 +58,9 @@ func (c *controller) addDeliveries(node *observedNode, report *quota.Report) {
 	node.usageEnd = report.EndTime
 }
 
-func (c *controller) updateServiceLimits(state *State) {
+func (c *controller) updateServiceLimits(current *state.State) {
 	report := &quota.Report{Services: map[string]*quota.Usage{}}
-	for _, member := range state.listMembers() {
+	for _, member := range current.ListMembers() {
 		node := c.nodes[member.Process.Node]
 		if node == nil || node.status.Usage == nil {
 			if !member.IsDown && !c.hasUsage {
@@ -78,12 +71,12 @@ func (c *controller) updateServiceLimits(state *State) {
 		}
 	}
 	c.hasUsage, report.Deliveries, c.deliveries = true, c.deliveries, nil
-	previous := maps.Clone(state.ServiceLimits)
-	state.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
-		Time: state.Time, Settings: state.Settings, Retention: state.Limits.Retention, Cursor: state.Cursor,
-		IsStoringBehind: state.IsBehind() && state.isLagInStoring(), Snapshot: state.ServiceHistory, Report: report,
-	}, state.ServiceLimits)
-	for name, limit := range diffMaps(previous, state.ServiceLimits) {
+	previous := maps.Clone(current.ServiceLimits)
+	current.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
+		Time: current.Time, Settings: current.Settings, Retention: current.Limits.Retention, Cursor: current.Cursor,
+		IsStoringBehind: current.IsBehind() && current.IsLagInStoring(), Snapshot: current.ServiceHistory, Report: report,
+	}, current.ServiceLimits)
+	for name, limit := range state.DiffMaps(previous, current.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {
 			c.logger.Warn("a service's limit changed", "service", name, "is_limited", limit.IsActive(),
 				"reason", limit.GetReason())

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -82,7 +84,7 @@ func TestSupersededProcessStops(t *testing.T) {
 		c.startNodes(c.nodes[:4]...)
 		c.nodes[4].self.Process.Node, c.nodes[4].self.Process.RunID = c.nodes[3].getID(), 100
 		c.startNodes(c.nodes[4])
-		require.ErrorIs(c, c.waitForExit(c.nodes[3]), ErrSuperseded)
+		require.ErrorIs(c, c.waitForExit(c.nodes[3]), state.ErrSuperseded)
 		c.requireProgress(c.nodes[4])
 	})
 }
@@ -155,11 +157,11 @@ func TestLeaderFailureMarksOnlyLeaderDown(t *testing.T) {
 				require.False(c, state.Members[node.getID()].IsDown)
 			}
 			require.Empty(c, state.Refusal)
-			return state.countLoads()[leader.getID()].isEmpty()
+			return countLoads(state)[leader.getID()].isEmpty()
 		})
 		c.world.Heal()
 		c.waitUntil("the node has partitions again", func() bool {
-			return others[0].GetState().countLoads()[leader.getID()].partitionCount > 0
+			return countLoads(others[0].GetState())[leader.getID()].partitionCount > 0
 		})
 	})
 }
@@ -183,7 +185,7 @@ func TestCountersSurviveRestarts(t *testing.T) {
 		}
 		c.nodes[0].spanCount.Add(5)
 		// The restart then loads the counters from a checkpoint.
-		time.Sleep(checkpointEntryCount * c.nodes[0].GetState().Settings.EpochLength)
+		time.Sleep(snapshotEntryCount * c.nodes[0].GetState().Settings.EpochLength)
 		c.crashNodes(c.nodes...)
 		c.startNodes(c.nodes...)
 		requireSpanCount(45)
@@ -200,11 +202,11 @@ func TestConfigurationChangesReachEveryNode(t *testing.T) {
 		require.NoError(c, err)
 		c.requireProgress(c.nodes...)
 		for _, node := range c.nodes {
-			state := node.GetState()
-			require.Equal(c, time.Hour, state.Limits.Retention)
-			require.Equal(c, getDefaultLimits().MaxGroupTraces, state.Limits.MaxGroupTraces)
-			require.Equal(c, model.GetDefaultTagKeys(), state.Identity.GetRules(rules.From-1).TagKeys)
-			require.Empty(c, state.Identity.GetRules(rules.From).TagKeys)
+			current := node.GetState()
+			require.Equal(c, time.Hour, current.Limits.Retention)
+			require.Equal(c, state.GetDefaultLimits().MaxGroupTraces, current.Limits.MaxGroupTraces)
+			require.Equal(c, model.GetDefaultTagKeys(), current.Identity.GetRules(rules.From-1).TagKeys)
+			require.Empty(c, current.Identity.GetRules(rules.From).TagKeys)
 		}
 	})
 }
@@ -219,10 +221,10 @@ func TestClusterOutlivesItsSeeds(t *testing.T) {
 			c.waitUntil("the seed is drained", func() bool {
 				status, err := survivors[0].GetClusterStatus(c.newContext())
 				require.NoError(c, err)
-				return slices.ContainsFunc(status.Nodes, func(node MemberStatus) bool { return node.IsDrained })
+				return slices.ContainsFunc(status.Nodes, func(node state.MemberStatus) bool { return node.IsDrained })
 			})
 			require.NoError(c, survivors[0].RemoveNode(c.newContext(), seed.getID()))
-			require.ErrorIs(c, c.waitForExit(seed), ErrRemoved)
+			require.ErrorIs(c, c.waitForExit(seed), state.ErrRemoved)
 		}
 		c.requireProgress(survivors...)
 		c.crashNodes(survivors...)
@@ -250,12 +252,12 @@ func TestDeclareLostWithoutQuorum(t *testing.T) {
 			require.NoError(c, survivor.DeclareLost(c.newContext(), lostIDs))
 			require.NoError(c, survivor.DeclareLost(c.newContext(), lostIDs))
 			require.NoError(c, survivor.WaitUntilJoined(c.newContext()))
-			require.Equal(c, []Copy{{Node: survivor.getID()}}, survivor.GetState().Streams[stream.ID].Copies)
+			require.Equal(c, []state.Copy{{Node: survivor.getID()}}, survivor.GetState().Streams[stream.ID].Copies)
 
 			lost[0].start()
 			lost[1].start()
 			for _, node := range lost {
-				require.ErrorIs(c, c.waitForExit(node), ErrRemoved)
+				require.ErrorIs(c, c.waitForExit(node), state.ErrRemoved)
 				c.crashNodes(node)
 				node.wipeDisk()
 			}
@@ -338,25 +340,25 @@ func (c *testCluster) waitForGroupLeaders(node *testNode) {
 
 func TestReplicaWithOldMembershipIsNotForced(t *testing.T) {
 	t.Parallel()
-	state := &State{Removed: []Replica{{Node: "node1"}, {Node: "node2"}}}
+	current := &state.State{Removed: []state.Replica{{Node: "node1"}, {Node: "node2"}}}
 	var status consensus.GroupStatus
 	for _, node := range []model.NodeID{"node0", "node1", "node2"} {
 		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
 	}
-	require.Len(t, state.listBlockingNodes(&Group{Voters: []model.NodeID{"node0"}}, status), 2)
-	require.Empty(t, state.listBlockingNodes(&Group{Voters: []model.NodeID{"node0", "node1"}}, status))
+	require.Len(t, listBlockingNodes(current, &state.Group{Voters: []model.NodeID{"node0"}}, status), 2)
+	require.Empty(t, listBlockingNodes(current, &state.Group{Voters: []model.NodeID{"node0", "node1"}}, status))
 }
 
 func TestVoterThatLeftAndIsDesiredAgainDoesNotPreventForcing(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 4)
-	state.deleteMember("node2")
+	current := statetest.NewState(t, 4)
+	deleteMember(current, "node2")
 	var status consensus.GroupStatus
 	for _, node := range []model.NodeID{"node1", "node2", "node3"} {
 		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
 	}
-	group := &Group{Voters: []model.NodeID{"node0", "node1"}, Desired: []model.NodeID{"node1", "node3", "node0"}}
-	require.Equal(t, []model.NodeID{"node2"}, state.listBlockingNodes(group, status))
+	group := &state.Group{Voters: []model.NodeID{"node0", "node1"}, Desired: []model.NodeID{"node1", "node3", "node0"}}
+	require.Equal(t, []model.NodeID{"node2"}, listBlockingNodes(current, group, status))
 }
 
 func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
@@ -364,16 +366,16 @@ func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
-		state := c.nodes[0].GetState().clone()
-		require.NoError(c, state.declareLost([]model.NodeID{"node2"}))
+		state := c.nodes[0].GetState().Clone()
+		require.NoError(c, declareLost(state, []model.NodeID{"node2"}))
 		// A replica that replaces the lost one on the same node inherits its store ID.
 		status := c.nodes[0].group.GetStatus()
 		status.Leader = ""
-		require.Equal(c, []model.NodeID{"node2"}, state.listBlockingNodes(&state.MetadataGroup, status))
+		require.Equal(c, []model.NodeID{"node2"}, listBlockingNodes(state, &state.MetadataGroup, status))
 		readded := c.nodes[2].self
 		readded.Process.StoreID += 1000
-		require.NoError(c, state.registerMember(newRegistration(readded, 0)))
-		require.Empty(c, state.listBlockingNodes(&state.MetadataGroup, status))
+		require.NoError(c, registerMember(state, newRegistration(readded, 0)))
+		require.Empty(c, listBlockingNodes(state, &state.MetadataGroup, status))
 	})
 }
 
@@ -390,7 +392,7 @@ func TestCallsOfARemovedProcessAreRefused(t *testing.T) {
 		// This transport outlives the node, like that of a process that has not noticed its removal.
 		client := transport.New(c.world.GetMachine("client").Start().Network, lost.config.Logger)
 		defer client.Close()
-		client.EnableCallerCheck(transport.Caller(lost.config.Self.getReplica()), nil)
+		client.EnableCallerCheck(transport.Caller(lost.config.Self.GetReplica()), nil)
 		_, err := method.Call(c.newContext(), client, survivor.self.GetPeer(), &transport.Empty{})
 		require.NoError(c, err)
 
@@ -400,7 +402,7 @@ func TestCallsOfARemovedProcessAreRefused(t *testing.T) {
 		_, err = method.Call(c.newContext(), client, survivor.self.GetPeer(), &transport.Empty{})
 		require.ErrorContains(c, err, `"node2" was removed`)
 		c.world.Heal()
-		require.ErrorIs(c, c.waitForExit(lost), ErrRemoved)
+		require.ErrorIs(c, c.waitForExit(lost), state.ErrRemoved)
 	})
 }
 
@@ -414,8 +416,8 @@ func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
 		require.NoError(c, c.nodes[2].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
 		c.openStream(c.nodes[0], c.nodes[1])
 		c.world.Heal()
-		require.ErrorIs(c, c.waitForExit(c.nodes[0]), ErrRemoved)
-		require.ErrorIs(c, c.waitForExit(c.nodes[1]), ErrRemoved)
+		require.ErrorIs(c, c.waitForExit(c.nodes[0]), state.ErrRemoved)
+		require.ErrorIs(c, c.waitForExit(c.nodes[1]), state.ErrRemoved)
 		c.requireProgress(c.nodes[2])
 		require.Empty(c, c.nodes[2].GetState().Streams)
 	})
@@ -431,6 +433,6 @@ func TestRemovalOfTheOwnNodeWaitsUntilItIsNoMember(t *testing.T) {
 		require.NoError(c, removed.RemoveNode(c.newContext(), removed.getID()))
 		leader, _ := c.findLeader()
 		require.Nil(c, leader.machine.getState().Members[removed.getID()])
-		require.ErrorIs(c, c.waitForExit(removed), ErrRemoved)
+		require.ErrorIs(c, c.waitForExit(removed), state.ErrRemoved)
 	})
 }

@@ -1,11 +1,14 @@
 package metadata
 
-import "flowdedup/internal/platform/model"
+import (
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/model"
+)
 
 // Only a shard knows that it has continued from an old or empty replica. Its marks are not added to State.Losses,
 // because those mark the adjacent buckets too.
 
-func (c *controller) updateLossyBuckets(state *State) {
+func (c *controller) updateLossyBuckets(state *state.State) {
 	for index := range state.Shards {
 		group := &state.Shards[index]
 		if node := c.nodes[group.Leader]; node != nil {
@@ -14,15 +17,4 @@ func (c *controller) updateLossyBuckets(state *State) {
 			}
 		}
 	}
-}
-
-// ListLostRanges returns the union of s.Losses and the shards' LossyBuckets, in ascending order.
-func (s *State) ListLostRanges() []model.TimeRange {
-	ranges := s.Losses
-	for _, group := range s.Shards {
-		for _, buckets := range group.LossyBuckets {
-			ranges = model.AddRange(ranges, buckets)
-		}
-	}
-	return ranges
 }

@@ -5,17 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 )
 
 const (
-	// SlowDiskLatency is the NodeStatus.WriteLatency above which a disk may count as slow. It must also
-	// exceed slowDiskFactor times the median, because overload slows the disks of all nodes.
-	SlowDiskLatency = 300 * time.Millisecond
-	slowDiskFactor  = 10
-	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency and NodeStatus.StoreLatency, once
-	// decisions or sealing lag.
-	SuspectDiskLatency = 100 * time.Millisecond
+	slowDiskFactor = 10
 	// suspectDiskTimeout is how long SuspectDiskLatency must be exceeded if only sealing is behind. A large trace also
 	// delays sealing, and causes a burst of reads on the nodes that hold its spans.
 	suspectDiskTimeout = 20 * time.Second
@@ -44,7 +39,7 @@ func (c *controller) getMedianLatencies(now time.Duration) *diskLatencies {
 			}
 		}
 	}
-	if len(writes) < max(groupSize, len(c.nodes)/2) {
+	if len(writes) < max(state.GroupSize, len(c.nodes)/2) {
 		return nil
 	}
 	return &diskLatencies{write: getUpperMedian(writes), read: getUpperMedian(reads), store: getUpperMedian(stores)}
@@ -60,9 +55,9 @@ func getUpperMedian(latencies []time.Duration) time.Duration {
 }
 
 // isSuspectDisk reports whether a latency of status exceeds SuspectDiskLatency and slowDiskFactor times its median.
-func isSuspectDisk(status *NodeStatus, medians *diskLatencies) bool {
+func isSuspectDisk(status *state.NodeStatus, medians *diskLatencies) bool {
 	isSuspect := func(latency, median time.Duration) bool {
-		return latency > max(SuspectDiskLatency, slowDiskFactor*median)
+		return latency > max(state.SuspectDiskLatency, slowDiskFactor*median)
 	}
 	return medians != nil && (isSuspect(status.WriteLatency, medians.write) ||
 		isSuspect(status.ReadLatency, medians.read) || isSuspect(status.StoreLatency, medians.store))
@@ -70,7 +65,7 @@ func isSuspectDisk(status *NodeStatus, medians *diskLatencies) bool {
 
 // checkSlowDisk updates n.suspectDisk, and reports whether n has FaultSlowDisk. Such a node still makes progress, but
 // every reader waits for it.
-func (n *observedNode) checkSlowDisk(state *State, medians *diskLatencies, now time.Duration) bool {
+func (n *observedNode) checkSlowDisk(current *state.State, medians *diskLatencies, now time.Duration) bool {
 	status := &n.status
 	isStarved := max(status.WriteLatency, status.ReadLatency, status.StoreLatency) <=
 		processorWaitCount*status.SchedulingDelay
@@ -78,12 +73,12 @@ func (n *observedNode) checkSlowDisk(state *State, medians *diskLatencies, now t
 	isSuspect := isSuspectDisk(status, medians) && !isStarved && !status.IsOverloaded
 	suspectDuration := n.suspectDisk.measureStall(0, isSuspect, now)
 	switch {
-	case state.GetEvictionFault(n.process.Node) == FaultSlowDisk:
+	case current.GetEvictionFault(n.process.Node) == state.FaultSlowDisk:
 		return isSuspectDisk(status, medians)
-	case isSuspect && state.IsBehind(), suspectDuration > suspectDiskTimeout && state.isSealingBehind():
+	case isSuspect && current.IsBehind(), suspectDuration > suspectDiskTimeout && current.IsSealingBehind():
 		return true
 	}
-	return medians != nil && !isStarved && status.WriteLatency > max(SlowDiskLatency, slowDiskFactor*medians.write)
+	return medians != nil && !isStarved && status.WriteLatency > max(state.SlowDiskLatency, slowDiskFactor*medians.write)
 }
 
 // needsSlowDisk reports whether a member with a slow disk must stay up beside otherCount available members. It must

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -32,14 +33,14 @@ type workShare struct {
 }
 
 // checkSlow reports whether the node has advanced for timeout without reducing its lag by a quarter, and is over
-// transientLag behind. One that does not advance is replaying, or is left to suspendStalledNodes.
+// TransientLag behind. One that does not advance is replaying, or is left to suspendStalledNodes.
 func (s *workShare) checkSlow(lag, timeout, now time.Duration) bool {
 	if lag <= 0 {
 		return false
 	}
 	s.lastBehindAt = now
 	elapsed, increase := now-s.behindSince, lag-s.initialLag
-	if s.behindSince != 0 && (elapsed < timeout || lag <= transientLag) {
+	if s.behindSince != 0 && (elapsed < timeout || lag <= state.TransientLag) {
 		return false
 	}
 	isSlow := s.behindSince != 0 && increase > -s.initialLag/4 && increase < elapsed-time.Second
@@ -47,7 +48,7 @@ func (s *workShare) checkSlow(lag, timeout, now time.Duration) bool {
 	return isSlow
 }
 
-func (c *controller) updateWorkShares(state *State, now time.Duration) {
+func (c *controller) updateWorkShares(state *state.State, now time.Duration) {
 	lags := c.measureOutlierLags(state)
 	for id, node := range c.nodes {
 		share, change, timeout := &node.share, 0, slowNodeTimeout
@@ -75,22 +76,23 @@ func (c *controller) updateWorkShares(state *State, now time.Duration) {
 
 // measureOutlierLags returns each node's excess lag in assembly or storing. It omits a stage in which half of the nodes
 // lag, because that is overload.
-func (c *controller) measureOutlierLags(state *State) map[model.NodeID]time.Duration {
+func (c *controller) measureOutlierLags(current *state.State) map[model.NodeID]time.Duration {
 	assembly, storing := map[model.NodeID]time.Duration{}, map[model.NodeID]time.Duration{}
-	for index, assignment := range state.Partitions {
+	for index, assignment := range current.Partitions {
 		if progress, _ := c.findProgress(assignment.Owner, model.Partition(index)); progress.Reported != 0 {
-			assembly[assignment.Owner] = max(assembly[assignment.Owner], state.getLag(progress.Reported)-getNormalLag(state))
+			assembly[assignment.Owner] = max(assembly[assignment.Owner],
+				current.GetLag(progress.Reported)-state.GetNormalLag(current))
 		}
 	}
-	for index, group := range state.Shards {
+	for index, group := range current.Shards {
 		if shard := c.observeShard(model.Shard(index)); shard.CompleteCursor != 0 && !c.isStoreFull(group) {
-			backlog := shard.Reported.Sub(shard.CompleteCursor) - state.Settings.ReportInterval
+			backlog := shard.Reported.Sub(shard.CompleteCursor) - current.Settings.ReportInterval
 			storing[group.Leader] = max(storing[group.Leader], backlog)
 		}
 	}
 	lags := map[model.NodeID]time.Duration{}
 	for _, stage := range []map[model.NodeID]time.Duration{assembly, storing} {
-		if len(stage) > 0 && slices.Sorted(maps.Values(stage))[len(stage)/2] <= transientLag/2 {
+		if len(stage) > 0 && slices.Sorted(maps.Values(stage))[len(stage)/2] <= state.TransientLag/2 {
 			for id, lag := range stage {
 				lags[id] = max(lags[id], lag)
 			}
@@ -116,6 +118,6 @@ func (c *controller) applyWorkShares(pool *candidatePool, partitionCount int) {
 	}
 }
 
-func (c *controller) hasReducedShare(member *Member) bool {
+func (c *controller) hasReducedShare(member *state.Member) bool {
 	return c.nodes[member.Process.Node].share.halvingCount > 0
 }

@@ -5,20 +5,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/state/statetest"
 )
 
 func TestSlowNodeGetsFewerPartitionsAndRegainsThem(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	loop.runSteps(60)
 	loop.delayProgress(30*time.Second, "node1")
 	loop.requireAllLive(40)
-	require.InDelta(t, 256/7, loop.state.countLoads()["node1"].partitionCount, 1)
+	require.InDelta(t, 256/7, countLoads(loop.state)["node1"].partitionCount, 1)
 	for _, group := range loop.state.Shards {
 		require.NotEqualValues(t, "node1", group.Leader)
 	}
 	loop.requireAllLive(100)
-	require.Zero(t, loop.state.countLoads()["node1"].partitionCount)
+	require.Zero(t, countLoads(loop.state)["node1"].partitionCount)
 
 	loop.editHeartbeat = nil
 	for range maxHalvingCount {
@@ -28,12 +30,12 @@ func TestSlowNodeGetsFewerPartitionsAndRegainsThem(t *testing.T) {
 		loop.now += shareRecoveryInterval
 		loop.runSteps(5)
 	}
-	require.Equal(t, 64, loop.state.countLoads()["node1"].partitionCount)
+	require.Equal(t, 64, countLoads(loop.state)["node1"].partitionCount)
 }
 
 func TestSharesStayEqualIfHalfOfTheNodesLag(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 4))
+	loop := startControlLoop(t, statetest.NewState(t, 4))
 	loop.runSteps(60)
 	expected := loop.state.Partitions
 	loop.delayProgress(30*time.Second, "node1", "node2")
@@ -73,12 +75,12 @@ func TestShareIsHalvedOnlyAfterAGradualLag(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loop := startControlLoop(t, newTestState(t, 4))
+			loop := startControlLoop(t, statetest.NewState(t, 4))
 			loop.runSteps(60)
 			loop.runSlowAssembly(test.stepCounts...)
 			require.Equal(t, test.isSuspended, loop.controller.isSuspended(loop.state.Members["node1"], loop.now))
 			loop.requireAllLive(int(suspensionDuration/time.Second) + 5)
-			require.InDelta(t, test.expectedPartitionCount, loop.state.countLoads()["node1"].partitionCount, 1)
+			require.InDelta(t, test.expectedPartitionCount, countLoads(loop.state)["node1"].partitionCount, 1)
 		})
 	}
 }

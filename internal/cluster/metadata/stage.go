@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -14,37 +15,29 @@ const (
 	groupStallTimeout    = 2 * time.Minute
 )
 
-// Stage is the part of the pipeline that is furthest behind.
-type Stage struct {
-	// Name is a noun phrase, such as "assembly of partition 3".
-	Name string
-	// Node does the work. It is empty if no node does.
-	Node model.NodeID
-	// StallDuration is the time for which the stage has made no progress, or zero below a stall timeout.
-	StallDuration time.Duration `cbor:",omitempty"`
-}
-
 // measureCursorStalls returns the times for which State.CompleteCursor and State.Cursor have not advanced.
-func (c *controller) measureCursorStalls(state *State, now time.Duration) (decisionStall, groupStall time.Duration) {
+func (c *controller) measureCursorStalls(
+	state *state.State, now time.Duration,
+) (decisionStall, groupStall time.Duration) {
 	isDue := state.Time.Sub(state.Settings.Origin) > state.Settings.Window
 	return c.completeCursor.measureStall(int64(state.CompleteCursor), isDue, now),
 		c.cursor.measureStall(int64(state.Cursor), isDue, now)
 }
 
-func (c *controller) findSlowestStage(state *State, now time.Duration) Stage {
-	decisionStall, groupStall := c.measureCursorStalls(state, now)
-	isStalled := decisionStall > getNormalLag(state)+decisionStallTimeout
-	var stage Stage
-	switch backlog := state.Reported.Sub(state.CompleteCursor); {
-	case !isStalled && groupStall > getNormalLag(state)+groupStallTimeout:
-		stage = c.findSlowestShard(state, "storing linked, large and incomplete traces",
+func (c *controller) findSlowestStage(current *state.State, now time.Duration) state.Stage {
+	decisionStall, groupStall := c.measureCursorStalls(current, now)
+	isStalled := decisionStall > state.GetNormalLag(current)+decisionStallTimeout
+	var stage state.Stage
+	switch backlog := current.Reported.Sub(current.CompleteCursor); {
+	case !isStalled && groupStall > state.GetNormalLag(current)+groupStallTimeout:
+		stage = c.findSlowestShard(current, "storing linked, large and incomplete traces",
 			func(shard *observedShard) model.Time { return shard.Cursor })
 		stage.StallDuration = groupStall
-	case backlog > state.getLag(state.CompleteCursor)/2 || isStalled && backlog > 0:
-		stage = c.findSlowestShard(state, "storing representatives",
+	case backlog > current.GetLag(current.CompleteCursor)/2 || isStalled && backlog > 0:
+		stage = c.findSlowestShard(current, "storing representatives",
 			func(shard *observedShard) model.Time { return shard.CompleteCursor })
 	default:
-		stage = c.findSlowestPartition(state)
+		stage = c.findSlowestPartition(current)
 	}
 	if isStalled {
 		stage.StallDuration = decisionStall
@@ -52,28 +45,31 @@ func (c *controller) findSlowestStage(state *State, now time.Duration) Stage {
 	return stage
 }
 
-func (c *controller) findSlowestShard(state *State, work string, getCursor func(*observedShard) model.Time) Stage {
+func (c *controller) findSlowestShard(
+	current *state.State, work string, getCursor func(*observedShard) model.Time,
+) state.Stage {
 	var slowest model.Shard
-	for shard := range model.Shard(len(state.Shards)) {
+	for shard := range model.Shard(len(current.Shards)) {
 		if getCursor(c.observeShard(shard)) < getCursor(c.observeShard(slowest)) {
 			slowest = shard
 		}
 	}
-	return Stage{Name: fmt.Sprintf("%s in shard %d", work, slowest), Node: state.Shards[slowest].Leader}
+	return state.Stage{Name: fmt.Sprintf("%s in shard %d", work, slowest), Node: current.Shards[slowest].Leader}
 }
 
-func (c *controller) findSlowestPartition(state *State) Stage {
-	var slowest PartitionProgress
-	for index, assignment := range state.Partitions {
+func (c *controller) findSlowestPartition(current *state.State) state.Stage {
+	var slowest state.PartitionProgress
+	for index, assignment := range current.Partitions {
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
-		if progress.Partition = model.Partition(index); index == 0 || progress.Reported < slowest.Reported {
+		progress.Partition = model.Partition(index)
+		if index == 0 || progress.Reported < slowest.Reported {
 			slowest = progress
 		}
 	}
-	work, closedTo := "assembly", state.Settings.GetEpochStart(slowest.Epoch).Add(-state.Settings.Window)
-	if slowest.Reported > 0 && closedTo.Sub(slowest.Reported) > 2*state.Settings.ReportInterval {
+	work, closedTo := "assembly", current.Settings.GetEpochStart(slowest.Epoch).Add(-current.Settings.Window)
+	if slowest.Reported > 0 && closedTo.Sub(slowest.Reported) > 2*current.Settings.ReportInterval {
 		work = "reporting the decisions"
 	}
 	name := fmt.Sprintf("%s of partition %d", work, slowest.Partition)
-	return Stage{Name: name, Node: state.Partitions[slowest.Partition].Owner}
+	return state.Stage{Name: name, Node: current.Partitions[slowest.Partition].Owner}
 }

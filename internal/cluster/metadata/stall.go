@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -37,44 +38,38 @@ func (d *stallDetector) measureStall(position int64, isBehind bool, now time.Dur
 	return now - d.changedAt
 }
 
-// getNormalLag returns the longest time from a window's close until the leader learns that it is
-// reported, in a cluster that keeps up.
-func getNormalLag(state *State) time.Duration {
-	return state.Settings.ReportInterval + time.Duration(state.GetFrontierStep()+3)*state.Settings.EpochLength
-}
-
 // hasStallTimedOut reports whether stall has exceeded timeout. It allows for the long frontier steps of a large
 // cluster, between which nothing advances.
-func hasStallTimedOut(state *State, stall, timeout time.Duration) bool {
+func hasStallTimedOut(state *state.State, stall, timeout time.Duration) bool {
 	return stall > timeout+stallStepCount*time.Duration(state.GetFrontierStep()-1)*state.Settings.EpochLength
 }
 
 // suspendStalledNodes suspends the nodes that send heartbeats but make no progress. That others are
 // ahead shows that the inputs are available.
-func (c *controller) suspendStalledNodes(state *State, now time.Duration) {
-	c.suspendStalledAssemblers(state, now)
+func (c *controller) suspendStalledNodes(current *state.State, now time.Duration) {
+	c.suspendStalledAssemblers(current, now)
 	var newest model.Time
 	for _, shard := range c.shards {
 		newest = max(newest, shard.CompleteCursor)
 	}
-	for index, group := range state.Shards {
+	for index, group := range current.Shards {
 		shard := c.observeShard(model.Shard(index))
 		// A backlog on every shard is overload, to which moving work would only add replays.
-		isOverloaded := shard.Reported.Sub(newest) > getNormalLag(state) || c.isStoreFull(group)
+		isOverloaded := shard.Reported.Sub(newest) > state.GetNormalLag(current) || c.isStoreFull(group)
 		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
 		stall := shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now)
-		if hasStallTimedOut(state, stall, materializerStallTimeout) {
+		if hasStallTimedOut(current, stall, materializerStallTimeout) {
 			shard.materializer.changedAt = now
-			c.suspendNode(state, group.Leader, "materializer", now)
+			c.suspendNode(current, group.Leader, "materializer", now)
 		}
 	}
 }
 
-func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
+func (c *controller) suspendStalledAssemblers(current *state.State, now time.Duration) {
 	// A node's position is that of its slowest partition.
-	slowest := map[model.NodeID]PartitionProgress{}
+	slowest := map[model.NodeID]state.PartitionProgress{}
 	var newest model.Time
-	for index, assignment := range state.Partitions {
+	for index, assignment := range current.Partitions {
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
 		newest = max(newest, progress.Reported)
 		known, isKnown := slowest[assignment.Owner]
@@ -83,59 +78,59 @@ func (c *controller) suspendStalledAssemblers(state *State, now time.Duration) {
 		}
 	}
 	// Reports wait for disk space on whichever node they come from.
-	mayLackSpace := slices.ContainsFunc(state.Shards, c.isStoreFull)
+	mayLackSpace := slices.ContainsFunc(current.Shards, c.isStoreFull)
 	for id, node := range c.nodes {
 		progress, isOwner := slowest[id]
 		isBehind := isOwner && progress.Reported < newest && !mayLackSpace
 		position := int64(progress.Epoch) + int64(progress.Reported)
-		if progress.Epoch+2*state.GetFrontierStep() >= state.Frontier {
+		if progress.Epoch+2*current.GetFrontierStep() >= current.Frontier {
 			// The node has read its input, so only delivered reports count as progress.
 			position = int64(progress.Reported)
 		}
-		if hasStallTimedOut(state, node.assembly.measureStall(position, isBehind, now), assemblyStallTimeout) {
-			c.suspendNode(state, id, "assembly", now)
+		if hasStallTimedOut(current, node.assembly.measureStall(position, isBehind, now), assemblyStallTimeout) {
+			c.suspendNode(current, id, "assembly", now)
 		}
 	}
 }
 
-func (c *controller) suspendNode(state *State, id model.NodeID, stage string, now time.Duration) {
-	if member := state.Members[id]; !member.isLive() || c.isSuspended(member, now) {
+func (c *controller) suspendNode(current *state.State, id model.NodeID, stage string, now time.Duration) {
+	if member := current.Members[id]; !member.IsLive() || c.isSuspended(member, now) {
 		return
 	}
-	isSuspended := func(member *Member) bool { return member.isLive() && c.isSuspended(member, now) }
+	isSuspended := func(member *state.Member) bool { return member.IsLive() && c.isSuspended(member, now) }
 	// Overloaded nodes have no time for a replay.
-	if !c.isMajorityOverloaded(state, id) && c.mayReduceWork(state, id, isSuspended) {
+	if !c.isMajorityOverloaded(current, id) && c.mayReduceWork(current, id, isSuspended) {
 		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
 		c.nodes[id].suspendedUntil = now + suspensionDuration
 	}
 }
 
 // mayReduceWork reports whether node and the members with isReduced are on at most getMaxSuspendedCount machines.
-func (c *controller) mayReduceWork(state *State, node model.NodeID, isReduced func(*Member) bool) bool {
-	domains := c.getFailureDomains(state)
-	machines := map[failureDomain]bool{domains.smallest[node]: true}
-	for id, member := range state.Members {
+func (c *controller) mayReduceWork(current *state.State, node model.NodeID, isReduced func(*state.Member) bool) bool {
+	domains := c.getFailureDomains(current)
+	machines := map[state.FailureDomain]bool{domains.Smallest[node]: true}
+	for id, member := range current.Members {
 		if isReduced(member) {
-			machines[domains.smallest[id]] = true
+			machines[domains.Smallest[id]] = true
 		}
 	}
-	return len(machines) <= getMaxSuspendedCount(state)
+	return len(machines) <= getMaxSuspendedCount(current)
 }
 
-func getMaxSuspendedCount(state *State) int {
+func getMaxSuspendedCount(state *state.State) int {
 	return min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount)
 }
 
 // isMajorityOverloaded reports whether at least half of the members are overloaded, not counting excluded. If one
-// node holds them up, they stop counting at getRefusalLag.
-func (c *controller) isMajorityOverloaded(state *State, excluded model.NodeID) bool {
+// node holds them up, they stop counting at GetRefusalLag.
+func (c *controller) isMajorityOverloaded(state *state.State, excluded model.NodeID) bool {
 	overloadedCount := 0
 	for id, node := range c.nodes {
 		if state.IsLive(id) && id != excluded && node.status.IsOverloaded {
 			overloadedCount++
 		}
 	}
-	return 2*overloadedCount >= state.countRelevantMembers()
+	return 2*overloadedCount >= countRelevantMembers(state)
 }
 
 // endSuspensions follows an eviction, because the suspended nodes have probably waited for the evicted one.
@@ -148,6 +143,6 @@ func (c *controller) endSuspensions() {
 	}
 }
 
-func (c *controller) isSuspended(member *Member, now time.Duration) bool {
+func (c *controller) isSuspended(member *state.Member, now time.Duration) bool {
 	return now < c.nodes[member.Process.Node].suspendedUntil
 }

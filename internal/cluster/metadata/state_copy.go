@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -36,15 +37,15 @@ type stateCopy struct {
 	Snapshot           []byte
 }
 
-func (s *State) getCopyInterval() time.Duration {
-	return max(minStateCopyInterval, time.Duration(len(s.Members))*stateCopyIntervalPerNode)
+func getCopyInterval(state *state.State) time.Duration {
+	return max(minStateCopyInterval, time.Duration(len(state.Members))*stateCopyIntervalPerNode)
 }
 
-// hasSamePlacement reports whether s and other have the same members, streams and nodes of each shard.
-func (s *State) hasSamePlacement(other *State) bool {
-	return s.LastStreamID == other.LastStreamID && maps.Equal(s.Members, other.Members) &&
-		slices.EqualFunc(s.Shards, other.Shards, func(a, b Group) bool {
-			return slices.Equal(a.Voters, b.Voters) && slices.Equal(a.listNodes(), b.listNodes())
+// hasSamePlacement reports whether current and other have the same members, streams and nodes of each shard.
+func hasSamePlacement(current *state.State, other *state.State) bool {
+	return current.LastStreamID == other.LastStreamID && maps.Equal(current.Members, other.Members) &&
+		slices.EqualFunc(current.Shards, other.Shards, func(a, b state.Group) bool {
+			return slices.Equal(a.Voters, b.Voters) && slices.Equal(a.ListNodes(), b.ListNodes())
 		})
 }
 
@@ -57,7 +58,7 @@ func (s *Service) loadStateCopy() {
 	var stored stateCopy
 	data, err := host.ReadFile(s.config.Host.Disk, s.getStateCopyPath())
 	if err == nil {
-		err = decodeFile(data, &stored)
+		err = state.DecodeFile(data, &stored)
 	}
 	if err == nil && stored.ClusterID == s.getRecord().Configuration.ClusterID {
 		s.startCopy.Store(&stored)
@@ -71,12 +72,12 @@ func (s *Service) getStartCopy() *stateCopy { return cmp.Or(s.startCopy.Load(), 
 
 // maintainStateCopy returns nil when ctx ends.
 func (s *Service) maintainStateCopy(ctx context.Context) error {
-	stored, hasFailed := &State{}, false
-	for host.Sleep(ctx, s.GetState().getCopyInterval()/stateCopyCheckCount) == nil {
+	stored, hasFailed := &state.State{}, false
+	for host.Sleep(ctx, getCopyInterval(s.GetState())/stateCopyCheckCount) == nil {
 		state := s.GetState()
 		// A recovery from an earlier state would choose other founders for the shards.
 		isUsable := state.IsRegistered(s.config.Self.Process) && len(state.Shards[0].Founders) > 0
-		isCurrent := state.Time.Sub(stored.Time) < state.getCopyInterval() && state.hasSamePlacement(stored)
+		isCurrent := state.Time.Sub(stored.Time) < getCopyInterval(state) && hasSamePlacement(state, stored)
 		if !isUsable || isCurrent {
 			continue
 		}
@@ -93,11 +94,11 @@ func (s *Service) maintainStateCopy(ctx context.Context) error {
 }
 
 // replaceStateCopy deletes the file on a voter, whose replica is newer.
-func (s *Service) replaceStateCopy(state *State) error {
+func (s *Service) replaceStateCopy(current *state.State) error {
 	disk, path := s.config.NonWaitingDisk, s.getStateCopyPath()
-	if !slices.Contains(state.MetadataGroup.Voters, s.config.Self.Process.Node) {
-		stored := &stateCopy{ClusterID: state.ClusterID, Version: state.Version, Snapshot: encodeSnapshot(state)}
-		return host.WriteFile(disk, path, encodeFile(state.FormatVersion, stored))
+	if !slices.Contains(current.MetadataGroup.Voters, s.config.Self.Process.Node) {
+		stored := &stateCopy{ClusterID: current.ClusterID, Version: current.Version, Snapshot: state.EncodeSnapshot(current)}
+		return host.WriteFile(disk, path, state.EncodeFile(current.FormatVersion, stored))
 	}
 	if _, err := disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -107,11 +108,11 @@ func (s *Service) replaceStateCopy(state *State) error {
 
 // fetchStateCopy returns the newest copy of this node, of its known peers and of the members that those copies list.
 // Its Version is zero if there is none.
-func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
-	newest, record := &State{}, s.getRecord()
-	members := s.addDiscoveredPeers(record.buildState()).listMembers()
+func (s *Service) fetchStateCopy(ctx context.Context) (*state.State, error) {
+	newest, record := &state.State{}, s.getRecord()
+	members := s.addDiscoveredPeers(record.buildState()).ListMembers()
 	for {
-		responses := selectIncarnation(callEach(ctx, members, peerCallTimeout, s.identifyMember), s.getIncarnationID())
+		responses := selectIncarnation(callEach(ctx, members, state.PeerCallTimeout, s.identifyMember), s.getIncarnationID())
 		if len(responses) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
@@ -125,29 +126,29 @@ func (s *Service) fetchStateCopy(ctx context.Context) (*State, error) {
 		stored, err := stateCopyMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, source.Self.GetPeer(),
 			&transport.Empty{})
 		if err == nil {
-			newest, err = applyDeltas(newest, stored.Snapshot)
+			newest, err = state.ApplyDeltas(newest, stored.Snapshot)
 		}
 		if err != nil {
 			return nil, err
 		}
-		members = append(s.locateMembers(newest).listMembers(), &s.config.Self)
+		members = append(s.locateMembers(newest).ListMembers(), &s.config.Self)
 	}
-	newest = newest.clone()
+	newest = newest.Clone()
 	record.restoreLaterSettings(newest)
 	return newest, nil
 }
 
 // restoreLaterSettings overwrites the limits, identity and overrides of state, and adds to its losses, if r is
 // newer. The record is stored at each change, so an earlier retention never returns. state must be a clone.
-func (r *clusterRecord) restoreLaterSettings(state *State) {
+func (r *clusterRecord) restoreLaterSettings(state *state.State) {
 	later := r.Configuration
 	if state.Version != 0 && r.Version > state.Version {
 		state.Limits, state.Identity = later.Limits, later.Identity
 		if r.Overrides != nil {
-			state.setOverrides(r.Overrides)
+			setOverrides(state, r.Overrides)
 		}
 		for _, loss := range later.Losses {
-			state.addLossRange(loss)
+			state.AddLossRange(loss)
 		}
 	}
 }
@@ -162,13 +163,13 @@ func (s *Service) recordWitnessCopy(clusterID, version uint64) {
 }
 
 // hasNewerWitnessCopy reports whether state is a replica's or a member's, and a witness has reported a newer copy.
-func (s *Service) hasNewerWitnessCopy(state *State) bool {
+func (s *Service) hasNewerWitnessCopy(state *state.State) bool {
 	return state.Version != 0 && s.witnessCopyVersion.Load() > state.Version
 }
 
 // lacksMetadataReplica reports whether each node of state.MetadataGroup is among lost or responds without a replica.
-func (s *Service) lacksMetadataReplica(ctx context.Context, state *State, lost []model.NodeID) bool {
-	members := s.locateMembers(state).lookUpMembers(state.MetadataGroup.listNodes())
+func (s *Service) lacksMetadataReplica(ctx context.Context, state *state.State, lost []model.NodeID) bool {
+	members := s.locateMembers(state).LookUpMembers(state.MetadataGroup.ListNodes())
 	peers := slices.DeleteFunc(listPeers(members), func(peer consensus.Peer) bool {
 		return slices.Contains(lost, peer.Node)
 	})
@@ -176,13 +177,15 @@ func (s *Service) lacksMetadataReplica(ctx context.Context, state *State, lost [
 }
 
 // substituteStateCopy returns the newest copy if state is only a record's and no replica survives, and otherwise state.
-func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []model.NodeID) (*State, error) {
-	if state.Version != 0 || s.record.Load() == nil || !s.lacksMetadataReplica(ctx, state, lost) {
-		return state, nil
+func (s *Service) substituteStateCopy(
+	ctx context.Context, current *state.State, lost []model.NodeID,
+) (*state.State, error) {
+	if current.Version != 0 || s.record.Load() == nil || !s.lacksMetadataReplica(ctx, current, lost) {
+		return current, nil
 	}
 	stored, err := s.fetchStateCopy(ctx)
 	if err != nil || stored.Version == 0 {
-		return state, err
+		return current, err
 	}
 	if len(lost) > 0 {
 		if err := s.checkDeclaration(ctx, stored, lost); err != nil {
@@ -194,29 +197,29 @@ func (s *Service) substituteStateCopy(ctx context.Context, state *State, lost []
 	}
 	// The restarted members know only the lost nodes. This call makes them ask this node.
 	request := s.buildDiscoverRequest(s.getRecord())
-	callEach(ctx, s.locateMembers(stored).listMembers(), peerCallTimeout,
-		func(ctx context.Context, member *Member) (*discoverResponse, error) {
+	callEach(ctx, s.locateMembers(stored).ListMembers(), state.PeerCallTimeout,
+		func(ctx context.Context, member *state.Member) (*discoverResponse, error) {
 			return discoverMethod.Call(ctx, s.config.Transport, member.GetPeer(), request)
 		})
 	return stored, nil
 }
 
 // recoverStateFromCopy returns state if no reachable member has a newer copy.
-func (s *Service) recoverStateFromCopy(ctx context.Context, state *State) (*State, error) {
+func (s *Service) recoverStateFromCopy(ctx context.Context, current *state.State) (*state.State, error) {
 	stored, err := s.fetchStateCopy(ctx)
-	if err != nil || stored.Version <= state.Version {
-		return state, err
+	if err != nil || stored.Version <= current.Version {
+		return current, err
 	}
-	running, err := s.fetchNewestState(ctx, &State{Members: stored.Members})
+	running, err := s.fetchNewestState(ctx, &state.State{Members: stored.Members})
 	if err != nil || running.Version >= stored.Version {
 		return running, err
 	}
 	s.config.Logger.Warn("no running member has the metadata, so a stored copy is used", "time", stored.Time)
 	// The shards ignore arrivals before their cursors, which later versions have advanced.
 	s.clock.advanceTo(convertToReading(stored.Time))
-	if err := host.Sleep(ctx, stored.Time.Add(2*stored.getCopyInterval()).Sub(s.GetTime())); err != nil {
+	if err := host.Sleep(ctx, stored.Time.Add(2*getCopyInterval(stored)).Sub(s.GetTime())); err != nil {
 		return nil, err
 	}
-	stored.addLossRange(model.TimeRange{From: stored.Cursor, To: s.GetTime() + 1})
+	stored.AddLossRange(model.TimeRange{From: stored.Cursor, To: s.GetTime() + 1})
 	return stored, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
@@ -33,7 +34,9 @@ func (c *testCluster) restartSurvivors(survivors ...*testNode) {
 }
 
 // recoverFromStaleCopy returns the state that survivors recover from a copy that precedes the call of runCommand.
-func (c *testCluster) recoverFromStaleCopy(survivors []*testNode, lost []model.NodeID, runCommand func() error) *State {
+func (c *testCluster) recoverFromStaleCopy(
+	survivors []*testNode, lost []model.NodeID, runCommand func() error,
+) *state.State {
 	stale, err := host.ReadFile(survivors[0].config.Host.Disk, survivors[0].getStateCopyPath())
 	require.NoError(c, err)
 	require.NoError(c, runCommand())
@@ -49,21 +52,21 @@ func (c *testCluster) recoverFromStaleCopy(survivors []*testNode, lost []model.N
 
 func TestRestartedSurvivorsContinueFromTheirCopyOfTheMetadata(t *testing.T) {
 	t.Parallel()
-	for emptiedCount := range groupSize + 1 {
+	for emptiedCount := range state.GroupSize + 1 {
 		runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 			stream := c.openStream(survivors[0], survivors[1])
 			time.Sleep(2 * time.Second)
 			last := c.nodes[0].GetState()
 			c.restartSurvivors(survivors...)
 			if emptiedCount > 0 {
-				c.emptyNodes(c.nodes[groupSize-emptiedCount : groupSize]...)
+				c.emptyNodes(c.nodes[state.GroupSize-emptiedCount : state.GroupSize]...)
 			}
-			if emptiedCount < groupSize {
-				lost = lost[:groupSize-emptiedCount]
+			if emptiedCount < state.GroupSize {
+				lost = lost[:state.GroupSize-emptiedCount]
 			}
 			declaredAt := last.Time.Add(5 * time.Second)
 			require.NoError(c, survivors[2].DeclareLost(c.newContext(), lost))
-			c.requireProgress(c.nodes[groupSize-emptiedCount:]...)
+			c.requireProgress(c.nodes[state.GroupSize-emptiedCount:]...)
 			state := survivors[0].GetState()
 			require.Contains(c, state.Streams, stream.ID)
 			require.Greater(c, state.LastStreamID, last.LastStreamID)
@@ -115,7 +118,7 @@ func TestStaleCopyKeepsTheEndOfADrainAndOfAServiceLimit(t *testing.T) {
 		require.NoError(c, setOverrides(true, quota.Fixed))
 		time.Sleep(10 * time.Second)
 		state := c.recoverFromStaleCopy(survivors, lost, func() error { return setOverrides(false, quota.Automatic) })
-		require.Equal(c, &overrides{}, state.getOverrides())
+		require.Equal(c, &overrides{}, getOverrides(state))
 	})
 }
 
@@ -165,7 +168,7 @@ func (c *testCluster) migrateWithoutLastNode() {
 	time.Sleep(time.Minute)
 	c.nodes = c.nodes[:5]
 	c.stopAtFormatVersion(model.FormatVersion4)
-	for _, node := range c.nodes[groupSize:] {
+	for _, node := range c.nodes[state.GroupSize:] {
 		disk := node.config.Host.Disk
 		require.NoError(c, disk.Remove(node.getStateCopyPath())) // Format version 4 has no such file.
 		require.NoError(c, host.SyncDirectory(disk, node.config.Directory))
@@ -200,7 +203,7 @@ func backUpNodes(nodes ...*testNode) (restoreDisks func()) {
 func TestReplicasWithOldDisksContinueFromANewerCopy(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, _ []model.NodeID) {
-		restoreDisks := backUpNodes(c.nodes[:groupSize]...)
+		restoreDisks := backUpNodes(c.nodes[:state.GroupSize]...)
 		stream := c.openStream(survivors[0], survivors[1])
 		time.Sleep(2 * time.Second)
 		last := c.nodes[0].GetState()
@@ -222,7 +225,8 @@ func TestStaleReplicaRestoresNoEarlierRetention(t *testing.T) {
 			require.NoError(c, survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention}))
 			time.Sleep(7 * time.Second)
 			for _, node := range survivors {
-				if node.stop(); !hasCopies {
+				node.stop()
+				if !hasCopies {
 					require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), []byte("damaged")))
 				}
 			}
@@ -254,7 +258,7 @@ func TestReplicasWithOldDisksMarkTheRollbackAfterAMigration(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, _ []model.NodeID) {
 		c.migrateWithoutLastNode()
-		restoreDisks := backUpNodes(c.nodes[:groupSize]...)
+		restoreDisks := backUpNodes(c.nodes[:state.GroupSize]...)
 		stream := c.openStream(survivors[0], survivors[1])
 		time.Sleep(10 * time.Second)
 		c.crashNodes(c.nodes...)

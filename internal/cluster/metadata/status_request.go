@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/notify"
 )
 
@@ -34,7 +35,7 @@ const minReportTimeout = 100 * time.Millisecond
 
 // GetClusterStatus asks the leader for the status of the cluster. If the node has no leader at the call, and finds
 // none, it fails after statusTimeout.
-func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
+func (s *Service) GetClusterStatus(ctx context.Context) (*state.ClusterStatus, error) {
 	status, err := s.requestStatus(ctx, statusTimeout, 0)
 	if err == nil {
 		return status, nil
@@ -43,7 +44,7 @@ func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) 
 	defer cancel()
 	// A slow leader can be replaced at any time. Requests overlap, so that one reaches its successor while the earlier
 	// ones still wait for it, and they continue for the duration of an election after its last heartbeat response.
-	statuses := make(chan *ClusterStatus)
+	statuses := make(chan *state.ClusterStatus)
 	for ctx.Err() == nil && s.hadLeaderContact(statusTimeout) {
 		go func() {
 			if status, err := s.requestStatus(ctx, slowStatusTimeout, barrierTimeout); err == nil {
@@ -64,7 +65,9 @@ func (s *Service) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) 
 }
 
 // requestStatus adds extraHoldTime to the timeout of each attempt.
-func (s *Service) requestStatus(ctx context.Context, maxDuration, extraHoldTime time.Duration) (*ClusterStatus, error) {
+func (s *Service) requestStatus(
+	ctx context.Context, maxDuration, extraHoldTime time.Duration,
+) (*state.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDuration)
 	defer cancel()
 	// This finds the leader, so that the wait for heartbeats gets only the time that an election has left.
@@ -73,7 +76,7 @@ func (s *Service) requestStatus(ctx context.Context, maxDuration, extraHoldTime 
 			return nil, err
 		}
 	}
-	timeout := overdueHeartbeatAge + s.GetState().getHeartbeatExtension()
+	timeout := overdueHeartbeatAge + s.GetState().GetHeartbeatExtension()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, max(time.Until(deadline)-statusResponseTime, 0))
 	}
@@ -96,7 +99,7 @@ func (l *leader) handleStatus(ctx context.Context, request *statusRequest) (*sta
 	}
 	status := l.controller.describeCluster(state, l.getMonotonicTime())
 	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
-	for _, member := range state.listMembers() {
+	for _, member := range state.ListMembers() {
 		if l.controller.lacksReport(member, round) {
 			status.SilentNodes = append(status.SilentNodes, member.Process.Node)
 		}
@@ -127,8 +130,8 @@ func (l *leader) refreshReports(ctx context.Context, timeout time.Duration) (rou
 }
 
 // lacksReport reports whether member is live, but its process has sent no heartbeat of round or a later one.
-func (c *controller) lacksReport(member *Member, round uint64) bool {
-	if !member.isLive() {
+func (c *controller) lacksReport(member *state.Member, round uint64) bool {
+	if !member.IsLive() {
 		return false
 	}
 	node := c.nodes[member.Process.Node]

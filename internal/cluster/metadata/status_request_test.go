@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -40,14 +42,15 @@ func TestStatusUsesNoReportFromBeforeTheRequest(t *testing.T) {
 
 func TestGroupsAreReportedUntilTheirVotersAreSeparated(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 12)
+	current := statetest.NewState(t, 12)
 	var stopped []model.NodeID
-	for index, member := range state.listMembers() {
-		if member.Machine = fmt.Sprint("machine", index%3); index%3 == 2 {
+	for index, member := range current.ListMembers() {
+		member.Machine = fmt.Sprint("machine", index%3)
+		if index%3 == 2 {
 			stopped = append(stopped, member.Process.Node)
 		}
 	}
-	loop := startControlLoop(t, state)
+	loop := startControlLoop(t, current)
 	loop.runSteps(10)
 	loop.dropHeartbeats(stopped...)
 	loop.runSteps(40)
@@ -55,7 +58,7 @@ func TestGroupsAreReportedUntilTheirVotersAreSeparated(t *testing.T) {
 
 	loop.editHeartbeat = nil
 	loop.runSteps(1)
-	isOnTwoMachines := func(group Group) bool {
+	isOnTwoMachines := func(group state.Group) bool {
 		return !slices.ContainsFunc(group.Voters, func(node model.NodeID) bool { return slices.Contains(stopped, node) })
 	}
 	require.True(t, slices.ContainsFunc(loop.state.Shards, isOnTwoMachines))
@@ -69,7 +72,7 @@ func TestGroupsAreReportedUntilTheirVotersAreSeparated(t *testing.T) {
 
 func TestLossThatOnlyAShardDetectsIsListedUntilItExpires(t *testing.T) {
 	t.Parallel()
-	loop := startControlLoop(t, newTestState(t, 3))
+	loop := startControlLoop(t, statetest.NewState(t, 3))
 	reportBuckets := func(buckets []model.TimeRange) {
 		loop.editHeartbeat = func(request *heartbeatRequest) bool {
 			if request.Process.Node == loop.state.Shards[1].Leader {
@@ -79,7 +82,7 @@ func TestLossThatOnlyAShardDetectsIsListedUntilItExpires(t *testing.T) {
 		}
 		loop.runSteps(1)
 	}
-	lossy := []model.TimeRange{loop.state.Settings.GetBucket(testStartTime)}
+	lossy := []model.TimeRange{loop.state.Settings.GetBucket(statetest.StartTime)}
 	reportBuckets(lossy)
 	loop.editHeartbeat = nil
 	loop.runSteps(1)

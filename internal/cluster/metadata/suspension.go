@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"flowdedup/internal/cluster/state"
 )
 
 // The monotonic clock stops while a machine is suspended or migrated. On that machine, this looks like a forward step
@@ -38,10 +40,10 @@ var errTimeUnconfirmed = errors.New(
 // CorrectSuspension must precede a use of cluster time that may not be early. It returns at once unless the wall clock
 // has gained on the monotonic clock, or there is a clockGap. Then it takes a round trip, and fails if nobody answers.
 func (s *Service) CorrectSuspension() error {
-	if err := s.waitForGapCheck(suspensionPingTimeout + 2*peerCallTimeout); err != nil {
+	if err := s.waitForGapCheck(suspensionPingTimeout + 2*state.PeerCallTimeout); err != nil {
 		return err
 	}
-	return s.examineWallGain(suspensionPingTimeout, peerCallTimeout, peerCallTimeout)
+	return s.examineWallGain(suspensionPingTimeout, state.PeerCallTimeout, state.PeerCallTimeout)
 }
 
 // examineWallGain makes up to one attempt for each of timeouts.
@@ -77,11 +79,11 @@ func (c *clusterClock) getWallGain() time.Duration {
 func (s *Service) addSuspendedTime(maxDuration, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	state := s.GetState()
-	pings, _ := s.sampleClocks(ctx, state)
+	current := s.GetState()
+	pings, _ := s.sampleClocks(ctx, current)
 	pings = slices.DeleteFunc(pings, func(ping *pingResponse) bool { return ping.Process == s.config.Self.Process })
 	isReliable := func(ping *pingResponse) bool { return ping.ClusterReading != 0 && !ping.MayBeSuspended }
-	otherLiveCount := len(state.Members) - state.countDownMembers() - 1
+	otherLiveCount := len(current.Members) - current.CountDownMembers() - 1
 	hasSilentMember := ctx.Err() != nil && len(pings) < min(otherLiveCount, clockSampleSize)
 	if hasSilentMember || slices.ContainsFunc(pings, isReliable) {
 		pings = slices.DeleteFunc(pings, func(ping *pingResponse) bool { return ping.MayBeSuspended })
@@ -95,7 +97,7 @@ func (s *Service) addSuspendedTime(maxDuration, timeout time.Duration) bool {
 		}
 	}
 	if len(lags) > 0 {
-		s.clock.origin -= clamp(getLowerMedian(lags), 0, maxDuration)
+		s.clock.origin -= state.Clamp(getLowerMedian(lags), 0, maxDuration)
 	}
 	return len(lags) > 0
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/state"
 )
 
 func TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime(t *testing.T) {
@@ -17,7 +19,7 @@ func TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime(t *testing.T) {
 		node.server.SetClockOffset(time.Second)
 		_, err := node.leader.Load().handleHeartbeat(c.newContext(), &heartbeatRequest{})
 		require.NoError(c, err)
-		require.Less(c, time.Since(start), leaderCallTimeout, "virtual time")
+		require.Less(c, time.Since(start), state.LeaderCallTimeout, "virtual time")
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -13,17 +14,17 @@ const routeCheckJitterPerNode = 2 * time.Millisecond
 // ListIntermediaries implements transport.Topology with the live nodes of the metadata group, the leader last. They
 // are sufficient with one failed machine: if it reaches none of them, it is marked down and its work moves.
 func (s *Service) ListIntermediaries(address string) []string {
-	state := s.GetLastKnownState()
-	members := state.lookUpMembers(state.MetadataGroup.listNodes())
+	current := s.GetLastKnownState()
+	members := current.LookUpMembers(current.MetadataGroup.ListNodes())
 	// A node that cannot reach the leader does not learn that a node of the metadata group is up again.
-	if !slices.Contains(listAddresses(members), address) && !s.isLiveAddress(state, address) {
+	if !slices.Contains(state.ListAddresses(members), address) && !s.isLiveAddress(current, address) {
 		return nil
 	}
 	var followers, leader []string
 	for _, member := range members {
-		if member.Process.Node == state.MetadataGroup.Leader {
+		if member.Process.Node == current.MetadataGroup.Leader {
 			leader = append(leader, member.Address)
-		} else if member.isLive() {
+		} else if member.IsLive() {
 			followers = append(followers, member.Address)
 		}
 	}
@@ -32,17 +33,17 @@ func (s *Service) ListIntermediaries(address string) []string {
 
 // addressSet holds the addresses of the live members of state, and of those that a detour would make live.
 type addressSet struct {
-	state  *State
+	state  *state.State
 	isLive map[string]bool
 }
 
 // isLiveAddress caches its set, because a node of the metadata group checks every call that it forwards.
-func (s *Service) isLiveAddress(state *State, address string) bool {
+func (s *Service) isLiveAddress(current *state.State, address string) bool {
 	set := s.liveAddresses.Load()
-	if set == nil || set.state != state {
-		set = &addressSet{state, make(map[string]bool, len(state.Members))}
-		for id, member := range state.Members {
-			isLive := member.isLive() || state.GetEvictionFault(id) == FaultUnreachable
+	if set == nil || set.state != current {
+		set = &addressSet{current, make(map[string]bool, len(current.Members))}
+		for id, member := range current.Members {
+			isLive := member.IsLive() || current.GetEvictionFault(id) == state.FaultUnreachable
 			set.isLive[member.Address] = set.isLive[member.Address] || isLive
 		}
 		s.liveAddresses.Store(set)
@@ -56,10 +57,10 @@ func (s *Service) DrawRouteCheckDelay() time.Duration {
 }
 
 // listCutOffNodes returns the value of ClusterStatus.CutOffNodes.
-func (c *controller) listCutOffNodes(state *State) (nodes []model.NodeID) {
+func (c *controller) listCutOffNodes(current *state.State) (nodes []model.NodeID) {
 	counts, highestCount := map[string]int{}, 1
 	for id, node := range c.nodes {
-		if member := state.Members[id]; member.isLive() {
+		if member := current.Members[id]; member.IsLive() {
 			for _, address := range node.detours {
 				counts[address]++
 				counts[member.Address]++
@@ -67,10 +68,10 @@ func (c *controller) listCutOffNodes(state *State) (nodes []model.NodeID) {
 			}
 		}
 	}
-	for id, member := range state.Members {
+	for id, member := range current.Members {
 		if counts[member.Address] == highestCount {
 			nodes = append(nodes, id)
 		}
 	}
-	return sortNodes(nodes)
+	return state.SortNodes(nodes)
 }

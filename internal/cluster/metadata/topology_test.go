@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -23,7 +24,7 @@ func TestPartlyCutOffMembersStayUpAndReachEachOther(t *testing.T) {
 				c.world.Partition(cutOff.server, peer.server)
 			}
 			countReached := func(node *testNode) int {
-				return len(node.pingMembers(c.newContext(), node.GetState().listMembers(), peerCallTimeout))
+				return len(node.pingMembers(c.newContext(), node.GetState().ListMembers(), state.PeerCallTimeout))
 			}
 			for _, node := range c.nodes {
 				countReached(node)
@@ -50,12 +51,12 @@ func TestMemberThatReachesNoMetadataNodeGivesUpItsWork(t *testing.T) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
 		cutOff := c.nodes[4]
-		require.Positive(c, cutOff.GetState().countLoads()[cutOff.getID()].partitionCount)
-		for _, founder := range c.nodes[:groupSize] {
+		require.Positive(c, countLoads(cutOff.GetState())[cutOff.getID()].partitionCount)
+		for _, founder := range c.nodes[:state.GroupSize] {
 			c.world.Partition(cutOff.server, founder.server)
 		}
 		time.Sleep(5 * time.Second)
-		require.Zero(c, c.nodes[3].GetState().countLoads()[cutOff.getID()].partitionCount)
+		require.Zero(c, countLoads(c.nodes[3].GetState())[cutOff.getID()].partitionCount)
 		require.Empty(c, c.nodes[3].ListIntermediaries(cutOff.self.Address))
 		require.Empty(c, c.nodes[3].ListIntermediaries("unknown:1"))
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 )
 
@@ -37,7 +38,7 @@ func TestClusterTimeIsWithinTheToleranceBehindAProxyWithAnUnevenDelay(t *testing
 			for range 500 {
 				for _, node := range nodes {
 					offset := (time.Duration(int64(node.GetTime())-time.Now().UnixMilli()) * time.Millisecond).Abs()
-					require.LessOrEqual(c, offset, ClockTolerance)
+					require.LessOrEqual(c, offset, state.ClockTolerance)
 				}
 				time.Sleep(20 * time.Millisecond)
 			}

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -28,38 +29,33 @@ func (s *Service) migrateState(ctx context.Context) error {
 	}
 	s.config.Logger.Info("migrating the cluster", "from_format_version", base.FormatVersion,
 		"to_format_version", model.LatestFormatVersion)
-	return s.proposeEntry(ctx, &entry{Delta: encodeSnapshot(base.buildMigratedState(s.getRecord()))})
+	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(buildMigratedState(base, s.getRecord()))})
 }
 
-// buildMigratedState returns the version that follows s.
-func (s *State) buildMigratedState(record *clusterRecord) *State {
-	next := s.clone()
+// buildMigratedState returns the version that follows state.
+func buildMigratedState(state *state.State, record *clusterRecord) *state.State {
+	next := state.Clone()
 	next.Version++
 	if record.Version4Expiry != nil && len(next.Expiry.Gaps) == 0 {
 		next.Expiry = *record.Version4Expiry
 	}
-	next.Version5From = s.Settings.GetEpochStart(s.Frontier + 1)
-	if !s.AllowsFormat(model.FormatVersion4) {
+	next.Version5From = state.Settings.GetEpochStart(state.Frontier + 1)
+	if !state.AllowsFormat(model.FormatVersion4) {
 		next.Version4From = next.Version5From
 	}
-	next.setFormatVersion(model.LatestFormatVersion)
+	setFormatVersion(next, model.LatestFormatVersion)
 	// These versions do not record every refusal, so one may have torn any trace that is open at the frontier.
-	from := s.GetFinalRefusalsEnd()
-	next.addRefusal(s, model.TimeRange{From: from, To: max(s.Time, from) + 1})
+	from := state.GetFinalRefusalsEnd()
+	addRefusal(next, state, model.TimeRange{From: from, To: max(state.Time, from) + 1})
 	return next
 }
 
-// HasSkippedVersion4 reports whether the cluster went from format version 3 directly to 5.
-func (s *State) HasSkippedVersion4() bool {
-	return s.Version4From != 0 && s.Version4From == s.Version5From
-}
-
-// encodeStoredSnapshot is encodeSnapshot for the row that every replica derives itself. Before format version 5 that
+// encodeStoredSnapshot is EncodeSnapshot for the row that every replica derives itself. Before format version 5 that
 // row has no Expiry, and a replica that applies its remaining entries must derive the same row as the others have.
-func encodeStoredSnapshot(state *State) []byte {
-	stored := *state
-	if !state.AllowsFormat(model.FormatVersion5) {
-		stored.Expiry = Expiry{}
+func encodeStoredSnapshot(current *state.State) []byte {
+	stored := *current
+	if !current.AllowsFormat(model.FormatVersion5) {
+		stored.Expiry = state.Expiry{}
 	}
-	return encodeSnapshot(&stored)
+	return state.EncodeSnapshot(&stored)
 }

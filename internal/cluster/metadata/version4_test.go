@@ -6,16 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 func TestMigrationMarksOnlyTheWindowsThatAreOpenAtTheFrontier(t *testing.T) {
 	t.Parallel()
 	for _, version := range []model.FormatVersion{model.FormatVersion3, model.FormatVersion4} {
-		state := newTestState(t, 3)
+		state := statetest.NewState(t, 3)
 		state.FormatVersion = version
 		window, end := state.Settings.Window, state.GetFinalRefusalsEnd()
-		migrated := state.buildMigratedState(&clusterRecord{})
+		migrated := buildMigratedState(state, &clusterRecord{})
 		require.Equal(t, model.LatestFormatVersion, migrated.FormatVersion)
 		require.Equal(t, version == model.FormatVersion3, migrated.HasSkippedVersion4())
 		require.True(t, migrated.MayAllBePartial(model.TimeRange{From: end.Add(-window), To: state.Time.Add(window)}))
@@ -25,13 +27,13 @@ func TestMigrationMarksOnlyTheWindowsThatAreOpenAtTheFrontier(t *testing.T) {
 
 func TestMigrationKeepsTheDowntimeThatOnlyTheClusterRecordHas(t *testing.T) {
 	t.Parallel()
-	state := newTestState(t, 3)
-	state.FormatVersion = model.FormatVersion4
-	state.advanceTime(state.Time.Add(day), 0)
-	loaded, err := applyDeltas(&State{}, encodeStoredSnapshot(state))
+	current := statetest.NewState(t, 3)
+	current.FormatVersion = model.FormatVersion4
+	advanceTime(current, current.Time.Add(day), 0)
+	loaded, err := state.ApplyDeltas(&state.State{}, encodeStoredSnapshot(current))
 	require.NoError(t, err)
 	require.Zero(t, loaded.Expiry)
-	require.Len(t, loaded.buildMigratedState(&clusterRecord{Version4Expiry: &state.Expiry}).Expiry.Gaps, 1)
+	require.Len(t, buildMigratedState(loaded, &clusterRecord{Version4Expiry: &current.Expiry}).Expiry.Gaps, 1)
 }
 
 func TestMigrationOmitsADownMemberAndAgesNoBucketByItsDowntime(t *testing.T) {

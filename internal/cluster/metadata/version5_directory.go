@@ -1,6 +1,10 @@
 package metadata
 
-import "fmt"
+import (
+	"fmt"
+
+	"flowdedup/internal/cluster/state"
+)
 
 // A release of format version 5 created a second cluster if all founders were emptied and cut off. Once the first
 // cluster reached them, they stored stopFileName and exited. Such a directory stays stopped after an upgrade.
@@ -27,7 +31,7 @@ func (d directory) checkSecondClusterStop(record *clusterRecord) error {
 		Cluster: Incarnation{stop.IncarnationID, stop.Record.buildState()},
 		reason: fmt.Sprintf("this node has founded a second cluster while the older one at %v listed it as a member: "+
 			"empty its data directory to rejoin that, or stop the older cluster and delete the file %q to keep this one",
-			listAddresses(stop.Record.Members), stopFileName),
+			state.ListAddresses(stop.Record.Members), stopFileName),
 	}
 }
 

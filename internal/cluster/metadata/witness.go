@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -22,15 +23,15 @@ func (s *Service) recordWitness(node model.NodeID, version uint64) {
 
 // listUncheckedMembers returns the members of the local replica's state whose record may be newer than record.
 // There are none once a leader has answered this process.
-func (s *Service) listUncheckedMembers(record *clusterRecord) []*Member {
+func (s *Service) listUncheckedMembers(record *clusterRecord) []*state.Member {
 	if s.GetState().Version != 0 {
 		return nil
 	}
-	state := s.locateMembers(s.machine.getState())
-	return slices.DeleteFunc(state.listMembers(), func(member *Member) bool {
+	current := s.locateMembers(s.machine.getState())
+	return slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool {
 		node := member.Process.Node
 		version, isKnown := s.witnessVersions.Load(node)
-		isRemovedSince := func(r Replica) bool { return r.Node == node && !slices.Contains(state.Removed, r) }
+		isRemovedSince := func(r state.Replica) bool { return r.Node == node && !slices.Contains(current.Removed, r) }
 		return node == s.config.Self.Process.Node || isKnown && version.(uint64) <= record.Version ||
 			slices.ContainsFunc(record.Configuration.Removed, isRemovedSince)
 	})
@@ -41,7 +42,7 @@ func (s *Service) listUncheckedMembers(record *clusterRecord) []*Member {
 func (s *Service) newWitnessLister(record *clusterRecord) func() []model.NodeID {
 	return func() (nodes []model.NodeID) {
 		for _, member := range s.listUncheckedMembers(record) {
-			if member.isActive() {
+			if member.IsActive() {
 				nodes = append(nodes, member.Process.Node)
 			}
 		}
@@ -52,11 +53,11 @@ func (s *Service) newWitnessLister(record *clusterRecord) func() []model.NodeID 
 // checkLeaderIsCurrent returns errOutdatedGroup if this node's leader lacks the committed version of record.
 // That happens if old replicas have restarted without any witness of the group's move.
 func (s *Service) checkLeaderIsCurrent(ctx context.Context, record *clusterRecord) error {
-	state := s.GetState()
-	if record.Version <= state.Version || slices.Equal(record.MetadataGroup.Voters, state.MetadataGroup.Voters) {
+	current := s.GetState()
+	if record.Version <= current.Version || slices.Equal(record.MetadataGroup.Voters, current.MetadataGroup.Voters) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaderCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout)
 	defer cancel()
 	// A deposed leader cannot commit the operation.
 	response, err := s.sendOperation(ctx, operation{RunControlStep: true})

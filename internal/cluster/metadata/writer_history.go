@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -16,7 +17,7 @@ type WriterHistory struct {
 	ClusterID     uint64
 	IncarnationID uint64 `cbor:"InstanceID"`
 	EpochLength   time.Duration
-	Terms         []Term
+	Terms         []state.Term
 	// Streams is in the order of addition.
 	Streams []*WrittenStream
 }
@@ -24,18 +25,18 @@ type WriterHistory struct {
 // WrittenStream is an entry of a WriterHistory.
 type WrittenStream struct {
 	ID         model.StreamID
-	Holders    [2]Replica
+	Holders    [2]state.Replica
 	FirstEpoch model.Epoch
 	// ReleasedBefore is after the epoch of every released log, or zero if there is none.
 	ReleasedBefore model.Epoch
 }
 
 // EncodeFile returns the input of DecodeWriterHistory.
-func (h *WriterHistory) EncodeFile() []byte { return encodeFile(model.FormatVersion5, h) }
+func (h *WriterHistory) EncodeFile() []byte { return state.EncodeFile(model.FormatVersion5, h) }
 
 // DecodeWriterHistory returns an empty history with an error if data is damaged.
 func DecodeWriterHistory(data []byte) (history WriterHistory, err error) {
-	if err := decodeFile(data, &history); err != nil {
+	if err := state.DecodeFile(data, &history); err != nil {
 		return WriterHistory{}, err
 	}
 	return history, nil
@@ -51,24 +52,26 @@ func (h *WriterHistory) FindStream(id model.StreamID) *WrittenStream {
 
 // RecordState adds the terms of cluster and the streams of writer's directory, and reports whether h has changed.
 func (h *WriterHistory) RecordState(cluster Incarnation, writer model.Process) (isChanged bool) {
-	state := cluster.State
-	if !state.IsRegistered(writer) || len(state.Terms) == 0 {
+	current := cluster.State
+	if !current.IsRegistered(writer) || len(current.Terms) == 0 {
 		return false
 	}
-	isChanged = h.IncarnationID != cluster.ID || !slices.Equal(h.Terms, state.Terms)
+	isChanged = h.IncarnationID != cluster.ID || !slices.Equal(h.Terms, current.Terms)
 	if h.IncarnationID != cluster.ID {
 		h.Streams = nil // Each incarnation assigns its own stream IDs.
 	}
-	h.ClusterID, h.IncarnationID, h.Terms = state.ClusterID, cluster.ID, state.Terms
-	h.EpochLength = state.Settings.EpochLength
-	for id, stream := range state.Streams {
+	h.ClusterID, h.IncarnationID, h.Terms = current.ClusterID, cluster.ID, current.Terms
+	h.EpochLength = current.Settings.EpochLength
+	for id, stream := range current.Streams {
 		if stream.Writer.Node == writer.Node && stream.Writer.StoreID == writer.StoreID && h.FindStream(id) == nil {
-			holders := [2]Replica{{writer.Node, writer.StoreID}, {stream.Follower.Node, stream.Follower.StoreID}}
+			holders := [2]state.Replica{
+				{Node: writer.Node, StoreID: writer.StoreID}, {Node: stream.Follower.Node, StoreID: stream.Follower.StoreID},
+			}
 			h.Streams = append(h.Streams, &WrittenStream{ID: id, Holders: holders, FirstEpoch: stream.FirstEpoch})
 			isChanged = true
 		}
 	}
-	for len(h.Streams) > maxFinishedStreamCount && state.Streams[h.Streams[0].ID] == nil {
+	for len(h.Streams) > maxFinishedStreamCount && current.Streams[h.Streams[0].ID] == nil {
 		// The next entry covers the epochs of the dropped one, so that a loss is still marked.
 		if dropped, next := h.Streams[0], h.Streams[1]; dropped.ReleasedBefore != 0 {
 			next.FirstEpoch = min(next.FirstEpoch, dropped.FirstEpoch)
@@ -82,34 +85,36 @@ func (h *WriterHistory) RecordState(cluster Incarnation, writer model.Process) (
 // FindExclusion returns the streams of h that cluster lacks, or nil. logEnds has the epoch after each stream's last
 // remaining log. Exclusion.Arrivals is empty if none of the streams has had a request.
 func (h *WriterHistory) FindExclusion(cluster Incarnation, logEnds map[model.StreamID]model.Epoch) *Exclusion {
-	state := cluster.State
+	current := cluster.State
 	if len(h.Streams) == 0 {
 		return nil
 	}
-	if h.ClusterID != state.ClusterID {
-		return h.buildExclusion(cluster, logEnds, state.Settings.Origin, func(*WrittenStream, model.Time) bool {
+	if h.ClusterID != current.ClusterID {
+		return h.buildExclusion(cluster, logEnds, current.Settings.Origin, func(*WrittenStream, model.Time) bool {
 			return true
 		})
 	}
 	if h.IncarnationID != cluster.ID {
 		return nil // The requests of a drill do not belong to the original cluster.
 	}
-	commonEnd := findCommonEnd(h.Terms, state.Terms)
-	hasCommonTerm := slices.ContainsFunc(h.Terms, func(term Term) bool { return slices.Contains(state.Terms, term) })
+	commonEnd := state.FindCommonEnd(h.Terms, current.Terms)
+	hasCommonTerm := slices.ContainsFunc(h.Terms, func(term state.Term) bool {
+		return slices.Contains(current.Terms, term)
+	})
 	exclusion := h.buildExclusion(cluster, logEnds, commonEnd.Cursor, func(stream *WrittenStream, end model.Time) bool {
-		if !hasCommonTerm && len(state.Terms) > 0 && end > state.Terms[0].Time.Add(2*state.getLeaseDuration()) {
+		if !hasCommonTerm && len(current.Terms) > 0 && end > current.Terms[0].Time.Add(2*current.GetLeaseDuration()) {
 			return true // A lease from the cluster would have come with that term.
 		}
-		return stream.ID > commonEnd.LastStreamID || commonEnd.IsRecovery && state.hasLostStream(stream, end, commonEnd)
+		return stream.ID > commonEnd.LastStreamID || commonEnd.IsRecovery && hasLostStream(current, stream, end, commonEnd)
 	})
 	// Holders without a quorum acknowledge requests after declare-lost too, until their lease ends.
-	for _, loss := range state.Losses {
+	for _, loss := range current.Losses {
 		if exclusion != nil {
 			break
 		}
 		exclusion = h.buildExclusion(cluster, logEnds, loss.To, func(stream *WrittenStream, end model.Time) bool {
-			return state.Settings.GetEpochStart(stream.FirstEpoch) < loss.To && loss.To < end &&
-				end <= loss.To.Add(state.getLeaseDuration()) && state.areHoldersRemoved(stream)
+			return current.Settings.GetEpochStart(stream.FirstEpoch) < loss.To && loss.To < end &&
+				end <= loss.To.Add(current.GetLeaseDuration()) && areHoldersRemoved(current, stream)
 		})
 	}
 	return exclusion
@@ -139,17 +144,17 @@ func (h *WriterHistory) buildExclusion(
 	return exclusion
 }
 
-// hasLostStream reports whether s has continued from recovery without both holders of stream, whose requests have
+// hasLostStream reports whether state has continued from recovery without both holders of stream, whose requests have
 // arrived before end.
-func (s *State) hasLostStream(stream *WrittenStream, end model.Time, recovery Term) bool {
-	if known := s.Streams[stream.ID]; known != nil {
+func hasLostStream(state *state.State, stream *WrittenStream, end model.Time, recovery state.Term) bool {
+	if known := state.Streams[stream.ID]; known != nil {
 		return len(known.Copies) == 0
 	}
 	// A follower may have been removed after it had delivered the stream. Losses expire, so a later request counts too.
-	hasLoss := slices.ContainsFunc(s.Losses, model.TimeRange{From: recovery.Cursor, To: recovery.Time}.Overlaps)
-	return s.areHoldersRemoved(stream) && (hasLoss || end > recovery.Time.Add(s.getLeaseDuration()))
+	hasLoss := slices.ContainsFunc(state.Losses, model.TimeRange{From: recovery.Cursor, To: recovery.Time}.Overlaps)
+	return areHoldersRemoved(state, stream) && (hasLoss || end > recovery.Time.Add(state.GetLeaseDuration()))
 }
 
-func (s *State) areHoldersRemoved(stream *WrittenStream) bool {
-	return slices.Contains(s.Removed, stream.Holders[0]) && slices.Contains(s.Removed, stream.Holders[1])
+func areHoldersRemoved(state *state.State, stream *WrittenStream) bool {
+	return slices.Contains(state.Removed, stream.Holders[0]) && slices.Contains(state.Removed, stream.Holders[1])
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -13,12 +15,12 @@ import (
 type historyFixture struct {
 	WriterHistory
 	*testing.T
-	state   *State
+	state   *state.State
 	logEnds map[model.StreamID]model.Epoch
 }
 
 func newHistoryFixture(t *testing.T) *historyFixture {
-	f := &historyFixture{T: t, state: newTestState(t, 4), logEnds: map[model.StreamID]model.Epoch{}}
+	f := &historyFixture{T: t, state: statetest.NewState(t, 4), logEnds: map[model.StreamID]model.Epoch{}}
 	f.state.FormatVersion = model.FormatVersion5
 	f.state = addTerms(f.state, 1, 1)
 	f.writeStream(f.state)
@@ -26,20 +28,20 @@ func newHistoryFixture(t *testing.T) *historyFixture {
 }
 
 // addTerms returns state after count changes of the leader, which are a minute apart.
-func addTerms(state *State, firstID, count uint64) *State {
-	state = state.clone()
+func addTerms(state *state.State, firstID, count uint64) *state.State {
+	state = state.Clone()
 	for index := range count {
 		state.Cursor, state.Time = state.Time, state.Time.Add(time.Minute)
 		state.Frontier = state.Settings.GetEpoch(state.Time) - 1
-		state.startTerm(firstID+index, false)
+		state.StartTerm(firstID+index, false)
 	}
 	return state
 }
 
 // writeStream opens a stream in state, with a request at state.Time.
-func (f *historyFixture) writeStream(state *State) model.StreamID {
+func (f *historyFixture) writeStream(state *state.State) model.StreamID {
 	writer := state.Members["node0"].Process
-	stream, err := state.openStream(writer, state.Members["node1"].Process)
+	stream, err := openStream(state, writer, state.Members["node1"].Process)
 	require.NoError(f, err)
 	require.True(f, f.RecordState(Incarnation{1, state}, writer))
 	f.logEnds[stream.ID] = state.Settings.GetEpoch(state.Time) + 1
@@ -47,19 +49,21 @@ func (f *historyFixture) writeStream(state *State) model.StreamID {
 }
 
 func TestOldDiskHasNoExclusion(t *testing.T) {
-	for _, termCount := range []uint64{0, 1, 2 * maxTermCount} {
+	for _, termCount := range []uint64{0, 1, 2 * state.MaxTermCount} {
 		f := newHistoryFixture(t)
 		cluster := addTerms(f.state, 100, termCount)
 		clear(cluster.Streams)
-		cluster.deleteMember("node0")
-		cluster.deleteMember("node1")
-		cluster.startTerm(99, true)
+		deleteMember(cluster, "node0")
+		deleteMember(cluster, "node1")
+		cluster.StartTerm(99, true)
 		require.Nil(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds), termCount)
 	}
 }
 
 func TestStreamsAfterTheCommonTermsAreExcluded(t *testing.T) {
-	for _, termCounts := range [][2]uint64{{1, 0}, {0, 1}, {3, 3}, {2 * maxTermCount, 1}, {1, 2 * maxTermCount}} {
+	for _, termCounts := range [][2]uint64{
+		{1, 0}, {0, 1}, {3, 3}, {2 * state.MaxTermCount, 1}, {1, 2 * state.MaxTermCount},
+	} {
 		f := newHistoryFixture(t)
 		own, cluster := addTerms(f.state, 1000, termCounts[0]), addTerms(f.state, 2000, termCounts[1])
 		own.Time = max(own.Time, cluster.Time)
@@ -70,7 +74,7 @@ func TestStreamsAfterTheCommonTermsAreExcluded(t *testing.T) {
 		require.NotNil(t, exclusion, termCounts)
 		require.Contains(t, exclusion.Streams, id, termCounts)
 		require.True(t, exclusion.Arrivals.Contains(own.Time), termCounts)
-		if termCounts[0] < maxTermCount {
+		if termCounts[0] < state.MaxTermCount {
 			require.Len(t, exclusion.Streams, 1, termCounts)
 		}
 		require.Nil(t, history.FindExclusion(Incarnation{2, cluster}, f.logEnds), "a cluster of copies")
@@ -93,8 +97,8 @@ func TestReleasedRequestsOfDroppedEntriesAreMarked(t *testing.T) {
 
 func TestRequestsBetweenDeclareLostAndTheEndOfTheLeaseAreExcluded(t *testing.T) {
 	f := newHistoryFixture(t)
-	cluster := f.state.clone()
-	require.NoError(t, cluster.declareLost([]model.NodeID{"node0", "node1"}))
+	cluster := f.state.Clone()
+	require.NoError(t, declareLost(cluster, []model.NodeID{"node0", "node1"}))
 	require.Nil(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds))
 	arrival := cluster.Time.Add(5 * time.Second)
 	f.logEnds[1] = cluster.Settings.GetEpoch(arrival) + 1

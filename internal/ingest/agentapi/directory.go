@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
@@ -28,7 +28,7 @@ var describeMethod = transport.Method[transport.Empty, Node]{Name: "agentapi.Des
 // Directory is a node's table of the members' OTLP addresses. It asks each process once, so the metadata needs no
 // field for them, and a member that does not serve agents is never listed.
 type Directory struct {
-	view    metadata.View
+	view    state.View
 	network *transport.Transport
 	self    Node
 
@@ -37,7 +37,7 @@ type Directory struct {
 }
 
 // NewDirectory lets the other members learn of self. The caller must call Run.
-func NewDirectory(view metadata.View, network *transport.Transport, self Node) *Directory {
+func NewDirectory(view state.View, network *transport.Transport, self Node) *Directory {
 	describeMethod.Handle(network, func(context.Context, *transport.Empty) (*Node, error) { return &self, nil })
 	return &Directory{view: view, network: network, self: self, nodes: map[model.Process]Node{}}
 }
@@ -58,13 +58,13 @@ func (d *Directory) Run(ctx context.Context) error {
 	}
 }
 
-func (d *Directory) deleteEndedProcesses(state *metadata.State) {
+func (d *Directory) deleteEndedProcesses(state *state.State) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.nodes, func(process model.Process, _ Node) bool { return !state.IsRegistered(process) })
 }
 
-func (d *Directory) listUnknownMembers(state *metadata.State) (members []*metadata.Member) {
+func (d *Directory) listUnknownMembers(state *state.State) (members []*state.Member) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for id, member := range state.Members {
@@ -76,7 +76,7 @@ func (d *Directory) listUnknownMembers(state *metadata.State) (members []*metada
 }
 
 // fetchNode ignores a failed call, which the next interval repeats.
-func (d *Directory) fetchNode(ctx context.Context, member *metadata.Member) {
+func (d *Directory) fetchNode(ctx context.Context, member *state.Member) {
 	node, err := describeMethod.CallWithTimeout(ctx, fetchInterval, d.network, member.GetPeer(), &transport.Empty{})
 	if err == nil {
 		d.mutex.Lock()

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -44,7 +44,7 @@ type service struct {
 
 // Meter is safe for concurrent use.
 type Meter struct {
-	view    metadata.View
+	view    state.View
 	network *transport.Transport
 	stored  storedSampler
 
@@ -69,7 +69,7 @@ type Meter struct {
 
 // NewMeter registers the peer methods of the Meter, unless network is nil. tableBudget bounds the bytes of its tables
 // of labels and fingerprints.
-func NewMeter(view metadata.View, network *transport.Transport, tableBudget int64) *Meter {
+func NewMeter(view state.View, network *transport.Transport, tableBudget int64) *Meter {
 	m := &Meter{
 		view: view, network: network, services: map[summary.ServiceHash]*service{},
 		offeredLabels: newNoveltyTable(tableBudget / 3), storedLabels: newNoveltyTable(tableBudget / 3),

@@ -14,20 +14,20 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
 type fakeView struct {
-	metadata.View
-	state metadata.State
+	state.View
+	state state.State
 }
 
-func (v *fakeView) GetState() *metadata.State { return &v.state }
-func (v *fakeView) GetTime() model.Time       { return model.Time(time.Now().UnixMilli()) }
+func (v *fakeView) GetState() *state.State { return &v.state }
+func (v *fakeView) GetTime() model.Time    { return model.Time(time.Now().UnixMilli()) }
 
 type testSpan struct {
 	service, name     string
@@ -59,8 +59,8 @@ func encodeSpans(t testing.TB, spans ...testSpan) []byte {
 	return request
 }
 
-func newTestMeter() (*Meter, *metadata.State) {
-	view := &fakeView{state: metadata.State{
+func newTestMeter() (*Meter, *state.State) {
+	view := &fakeView{state: state.State{
 		Settings: model.Settings{Window: time.Second, Bucket: time.Minute}, Identity: model.IdentityHistory{{}},
 	}}
 	return NewMeter(view, nil, 1<<30), &view.state

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -66,7 +67,7 @@ func (r *reader) getConfig(context.Context) (any, error) {
 	return describeConfig(r.State, r.GetTime()), nil
 }
 
-func describeConfig(state *metadata.State, now model.Time) *api.Config {
+func describeConfig(state *state.State, now model.Time) *api.Config {
 	config := &api.Config{
 		Window:                api.Duration(state.Settings.Window),
 		Bucket:                api.Duration(state.Settings.Bucket),
@@ -151,7 +152,7 @@ func (s *server) applySettings(ctx context.Context, limits model.Limits, identit
 	limitsContext := ctx
 	if limits != (model.Limits{}) && identity != (metadata.IdentityChange{}) {
 		state, err := s.config.Metadata.FetchState(ctx)
-		if err = cmp.Or(err, state.CheckSettings(limits, identity)); err != nil {
+		if err = cmp.Or(err, metadata.CheckSettings(state, limits, identity)); err != nil {
 			return fmt.Errorf("change the settings: %w", err)
 		}
 		limitsContext = metadata.WithLaterIdentityChange(ctx)
@@ -278,8 +279,8 @@ func (s *server) checkNodeAction(ctx context.Context, action api.NodeAction, nod
 	case err != nil:
 		return err
 	case action == api.RemoveNodes:
-		return state.CheckRemoval(nodes)
+		return metadata.CheckRemoval(state, nodes)
 	default:
-		return state.CheckDraining(nodes, action == api.DrainNodes)
+		return metadata.CheckDraining(state, nodes, action == api.DrainNodes)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
@@ -40,7 +40,7 @@ func formatRecoveryRemedy(nodes string) string {
 }
 
 // diagnoseWithoutQuorum completes status, whose Nodes say which members this node reaches.
-func diagnoseWithoutQuorum(status *api.Status, state *metadata.State, hasLeader bool) {
+func diagnoseWithoutQuorum(status *api.Status, state *state.State, hasLeader bool) {
 	status.Health = api.HealthUnavailable
 	leader := "no metadata leader"
 	if hasLeader {
@@ -77,7 +77,7 @@ func diagnoseWithoutQuorum(status *api.Status, state *metadata.State, hasLeader 
 }
 
 // diagnoseCluster sets the Health, Summary and Problems of status from the leader's description.
-func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+func diagnoseCluster(status *api.Status, cluster *state.ClusterStatus, state *state.State) {
 	status.Health = api.HealthOK
 	status.Summary = "All promises hold: acknowledged spans are on two nodes, and every flow is stored on time."
 	addDelays(status, cluster, state)
@@ -125,7 +125,7 @@ func diagnoseCluster(status *api.Status, cluster *metadata.ClusterStatus, state 
 	}
 }
 
-func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+func addDelays(status *api.Status, cluster *state.ClusterStatus, current *state.State) {
 	addPausedStoring(status, cluster)
 	for _, obstacle := range cluster.WaitingFor {
 		addProblem(status, "", "Decisions wait because %s.", obstacle)
@@ -144,16 +144,16 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 		addProblem(status, remedy, "A stage is stalled: %s on node %q has made no progress for %s.",
 			stage.Name, stage.Node, stage.StallDuration.Round(time.Second))
 	}
-	if nodes := listLiveNodes(cluster, func(node *metadata.NodeStatus) bool { return node.HasFullPort }); len(nodes) > 0 {
+	if nodes := listLiveNodes(cluster, func(node *state.NodeStatus) bool { return node.HasFullPort }); len(nodes) > 0 {
 		addProblem(status, "Raise RLIMIT_NOFILE, balance the clients over the nodes, or add nodes with `flowdedup serve`.",
 			"Nodes %q refuse connections, because an OTLP port is full.", nodes)
 	}
-	hasInvalidCertificate := func(node *metadata.NodeStatus) bool { return node.HasInvalidCertificate }
+	hasInvalidCertificate := func(node *state.NodeStatus) bool { return node.HasInvalidCertificate }
 	if nodes := listLiveNodes(cluster, hasInvalidCertificate); len(nodes) > 0 {
 		addProblem(status, "Renew the certificates with `flowdedup credentials renew`, or correct the clocks.",
 			"Nodes %q refuse new connections, because their certificate is expired or not yet valid.", nodes)
 	}
-	isOverloaded := func(node *metadata.NodeStatus) bool { return node.IsOverloaded }
+	isOverloaded := func(node *state.NodeStatus) bool { return node.IsOverloaded }
 	if cluster.Refusal != "" {
 		addProblem(status, remedy, "Every node refuses spans: %s.", cluster.Refusal)
 	} else if areAllDisksFull(cluster) {
@@ -163,15 +163,15 @@ func addDelays(status *api.Status, cluster *metadata.ClusterStatus, state *metad
 			"Nodes %q are overloaded and delay or refuse some requests.", nodes)
 	}
 	// A bucket's last window closes one window after the bucket, which leaves the rest of the deadline.
-	if cluster.DecisionLag > max(storeDeadline-state.Settings.Window, storeDeadline/4)/2 {
+	if cluster.DecisionLag > max(storeDeadline-current.Settings.Window, storeDeadline/4)/2 {
 		addProblem(status, remedy, "Decisions are %s behind. The slowest stage is %s on node %q.",
 			cluster.DecisionLag.Round(time.Second), stage.Name, stage.Node)
 	}
-	addOverdueBucket(status, cluster, state)
+	addOverdueBucket(status, cluster, current)
 	addLinkBacklog(status, cluster)
 }
 
-func addLinkBacklog(status *api.Status, cluster *metadata.ClusterStatus) {
+func addLinkBacklog(status *api.Status, cluster *state.ClusterStatus) {
 	var backlog time.Duration
 	for _, node := range cluster.Nodes {
 		if !node.Member.IsDown {
@@ -185,7 +185,7 @@ func addLinkBacklog(status *api.Status, cluster *metadata.ClusterStatus) {
 }
 
 // addOverdueBucket reports the oldest unsealed bucket if it is past its deadline, and no other problem explains that.
-func addOverdueBucket(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+func addOverdueBucket(status *api.Status, cluster *state.ClusterStatus, state *state.State) {
 	cursor, deadline := max(state.Cursor, state.Settings.Origin), max(storeDeadline, state.Settings.Window+time.Minute)
 	if len(status.Problems) > 0 || cluster.Time.Sub(cursor) <= deadline {
 		return
@@ -197,7 +197,7 @@ func addOverdueBucket(status *api.Status, cluster *metadata.ClusterStatus, state
 	}
 }
 
-func listLiveNodes(cluster *metadata.ClusterStatus, isSelected func(*metadata.NodeStatus) bool) (nodes []model.NodeID) {
+func listLiveNodes(cluster *state.ClusterStatus, isSelected func(*state.NodeStatus) bool) (nodes []model.NodeID) {
 	for _, node := range cluster.Nodes {
 		if isSelected(&node.Status) && !node.Member.IsDown {
 			nodes = append(nodes, node.Member.Process.Node)
@@ -224,7 +224,7 @@ func addNodeFailures(status *api.Status, faulty []model.NodeID) {
 }
 
 // addStoppedDrainedNodes names the nodes whose state api.NodeDrained hides that they are down.
-func addStoppedDrainedNodes(status *api.Status, cluster *metadata.ClusterStatus) {
+func addStoppedDrainedNodes(status *api.Status, cluster *state.ClusterStatus) {
 	isStopped := map[model.NodeID]bool{}
 	for _, node := range cluster.Nodes {
 		isStopped[node.Member.Process.Node] = node.IsDrained && node.Member.IsDown && !node.Member.IsLeaving

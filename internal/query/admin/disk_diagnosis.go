@@ -3,7 +3,7 @@ package admin
 import (
 	"fmt"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
@@ -15,15 +15,15 @@ const (
 )
 
 // addPausedStoring names the full disks if they stop the cluster. One full disk only stops its node's replicas.
-func addPausedStoring(status *api.Status, cluster *metadata.ClusterStatus) {
-	nodes := selectNodes(cluster, func(node *metadata.NodeStatus) bool { return node.IsStoringPaused })
+func addPausedStoring(status *api.Status, cluster *state.ClusterStatus) {
+	nodes := selectNodes(cluster, func(node *state.NodeStatus) bool { return node.IsStoringPaused })
 	if len(nodes) > 0 && cluster.IsStoreFull {
 		addProblem(status, diskSpaceRemedy, "Storing waits for disk space on nodes %q.", nodes)
 	}
 }
 
 // areAllDisksFull reports whether some nodes are up, and each of them has a DiskShortage.
-func areAllDisksFull(cluster *metadata.ClusterStatus) bool {
+func areAllDisksFull(cluster *state.ClusterStatus) bool {
 	hasShortage := false
 	for _, node := range cluster.Nodes {
 		if node.Member.IsDown {
@@ -37,7 +37,7 @@ func areAllDisksFull(cluster *metadata.ClusterStatus) bool {
 	return hasShortage
 }
 
-func addDiskShortages(status *api.Status, cluster *metadata.ClusterStatus) {
+func addDiskShortages(status *api.Status, cluster *state.ClusterStatus) {
 	listedCount := 0
 	for _, node := range cluster.Nodes {
 		if node.Status.DiskShortage != "" && listedCount < maxListedDiskCount {
@@ -51,7 +51,7 @@ func addDiskShortage(status *api.Status, node model.NodeID, shortage string) {
 	addProblem(status, diskSpaceRemedy, "Node %q refuses spans for lack of disk space: %s.", node, shortage)
 }
 
-func selectNodes(cluster *metadata.ClusterStatus, isSelected func(*metadata.NodeStatus) bool) (nodes []model.NodeID) {
+func selectNodes(cluster *state.ClusterStatus, isSelected func(*state.NodeStatus) bool) (nodes []model.NodeID) {
 	for _, node := range cluster.Nodes {
 		if isSelected(&node.Status) {
 			nodes = append(nodes, node.Member.Process.Node)
@@ -60,22 +60,22 @@ func selectNodes(cluster *metadata.ClusterStatus, isSelected func(*metadata.Node
 	return nodes
 }
 
-func addPendingRepairs(status *api.Status, cluster *metadata.ClusterStatus) {
-	if nodes := selectNodes(cluster, func(node *metadata.NodeStatus) bool { return node.DamagedCount > 0 }); nodes != nil {
+func addPendingRepairs(status *api.Status, cluster *state.ClusterStatus) {
+	if nodes := selectNodes(cluster, func(node *state.NodeStatus) bool { return node.DamagedCount > 0 }); nodes != nil {
 		addProblem(status, "They are restored from the other copies. Replace no other disk until then, and replace "+
 			"these if the damage recurs.", "Nodes %q have damaged or unreadable blocks on their disks.", nodes)
 	}
 }
 
 // addDiskLosses adds the problems that no waiting ends, and that therefore leave the health unchanged.
-func addDiskLosses(status *api.Status, cluster *metadata.ClusterStatus) {
-	hasLostBlocks := func(node *metadata.NodeStatus) bool { return node.LostBlockCount > 0 }
+func addDiskLosses(status *api.Status, cluster *state.ClusterStatus) {
+	hasLostBlocks := func(node *state.NodeStatus) bool { return node.LostBlockCount > 0 }
 	if nodes := selectNodes(cluster, hasLostBlocks); nodes != nil {
 		status.Summary += " The exception is stored traces that are damaged on every replica."
 		addProblem(status, "Reads of those traces fail until they expire. The nodes' logs name the files.",
 			"Nodes %q have blocks of stored traces of which no replica has an intact copy.", nodes)
 	}
-	if nodes := selectNodes(cluster, func(node *metadata.NodeStatus) bool { return node.HasQuarantine }); nodes != nil {
+	if nodes := selectNodes(cluster, func(node *state.NodeStatus) bool { return node.HasQuarantine }); nodes != nil {
 		status.Notices = append(status.Notices, api.Problem{
 			Description: fmt.Sprintf("Nodes %q have started with a corrupt Raft store in raft/quarantine-N.", nodes),
 			Remedy:      "Keep it until the status is OK, because it may have last copies. Then delete it, and check the disk.",

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/query/api"
 )
 
@@ -13,7 +13,7 @@ import (
 const minNoticedClockError = time.Minute
 
 // listExpiryNotices describes why buckets are kept for longer than the retention, or have times in the future.
-func listExpiryNotices(cluster *metadata.ClusterStatus, state *metadata.State) (notices []api.Problem) {
+func listExpiryNotices(cluster *state.ClusterStatus, state *state.State) (notices []api.Problem) {
 	if retention := state.GetEffectiveRetention(); retention != state.Limits.Retention {
 		notices = append(notices, api.Problem{
 			Description: fmt.Sprintf("The cluster was restored or stopped at %s, so a node's retention option of %v "+

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
@@ -17,10 +17,10 @@ const (
 )
 
 // diagnoseExport adds the problems of the export to an otherwise complete status.
-func diagnoseExport(status *api.Status, cluster *metadata.ClusterStatus, state *metadata.State) {
+func diagnoseExport(status *api.Status, cluster *state.ClusterStatus, current *state.State) {
 	var unconfigured []model.NodeID
 	var lag time.Duration
-	var skips metadata.ExportSkips
+	var skips state.ExportSkips
 	isExporting, problemCount := false, len(status.Problems)
 	for _, node := range cluster.Nodes {
 		switch export := node.Status.Export; {
@@ -44,7 +44,7 @@ func diagnoseExport(status *api.Status, cluster *metadata.ClusterStatus, state *
 	case skips.LastSkippedAt == 0:
 	case age < exportSkipProblemTime:
 		status.Problems = append(status.Problems, describeExportSkips(skips))
-	case age < state.Limits.Retention:
+	case age < current.Limits.Retention:
 		status.Notices = append(status.Notices, describeExportSkips(skips))
 	}
 	if len(status.Problems) > problemCount && status.Health == api.HealthOK {
@@ -53,7 +53,7 @@ func diagnoseExport(status *api.Status, cluster *metadata.ClusterStatus, state *
 	}
 }
 
-func describeExportSkips(skips metadata.ExportSkips) api.Problem {
+func describeExportSkips(skips state.ExportSkips) api.Problem {
 	return api.Problem{
 		Description: fmt.Sprintf("The export has skipped data, last at %s. Traces that the backend kept rejecting: %d. "+
 			"Spans that it rejected through partial success: %d. Memberships of traces that expired first: %d.",

@@ -4,28 +4,28 @@ import (
 	"fmt"
 	"strings"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
 
 // listNotices describes an unfinished upgrade, and the options of nodes that have no effect.
-func listNotices(cluster *metadata.ClusterStatus, state *metadata.State) []api.Problem {
+func listNotices(cluster *state.ClusterStatus, current *state.State) []api.Problem {
 	notices := []api.Problem{}
-	if nodes := listNodesToUpgrade(cluster, state); len(nodes) > 0 {
+	if nodes := listNodesToUpgrade(cluster, current); len(nodes) > 0 {
 		notices = append(notices, api.Problem{
 			Description: fmt.Sprintf("The cluster keeps format version %d until these nodes announce version %d: %s.",
-				state.FormatVersion, model.LatestFormatVersion, strings.Join(nodes, " ")),
+				current.FormatVersion, model.LatestFormatVersion, strings.Join(nodes, " ")),
 			Remedy: "Upgrade each of them, one at a time, or remove it. Until then, every node can be rolled back.",
 		})
 	}
-	notices = append(notices, listTagKeyNotices(state)...)
-	notices = append(notices, listExpiryNotices(cluster, state)...)
+	notices = append(notices, listTagKeyNotices(current)...)
+	notices = append(notices, listExpiryNotices(cluster, current)...)
 	notices = append(notices, listObsoleteClientNotices(cluster)...)
-	var conflicts []metadata.OptionConflict
-	nodes := map[metadata.OptionConflict][]string{}
+	var conflicts []state.OptionConflict
+	nodes := map[state.OptionConflict][]string{}
 	for _, node := range cluster.Nodes {
-		for _, conflict := range state.ListOptionConflicts(node.Member.Options) {
+		for _, conflict := range current.ListOptionConflicts(node.Member.Options) {
 			if nodes[conflict] == nil {
 				conflicts = append(conflicts, conflict)
 			}
@@ -43,7 +43,7 @@ func listNotices(cluster *metadata.ClusterStatus, state *metadata.State) []api.P
 	return notices
 }
 
-func listNodesToUpgrade(cluster *metadata.ClusterStatus, state *metadata.State) (nodes []string) {
+func listNodesToUpgrade(cluster *state.ClusterStatus, state *state.State) (nodes []string) {
 	if state.AllowsFormat(model.LatestFormatVersion) {
 		return nil
 	}

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"strings"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/query/api"
 )
 
 const maxNamedClients = 16
 
 // listObsoleteClientNotices names the hosts that still run the Collector configuration of an earlier release.
-func listObsoleteClientNotices(cluster *metadata.ClusterStatus) []api.Problem {
+func listObsoleteClientNotices(cluster *state.ClusterStatus) []api.Problem {
 	var hosts []string
 	for _, node := range cluster.Nodes {
 		if !node.Member.IsDown {

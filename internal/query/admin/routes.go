@@ -11,6 +11,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -19,8 +20,8 @@ import (
 // Metadata is the part of metadata.Service that this package uses.
 type Metadata interface {
 	query.Metadata
-	GetLastKnownState() *metadata.State
-	GetClusterStatus(ctx context.Context) (*metadata.ClusterStatus, error)
+	GetLastKnownState() *state.State
+	GetClusterStatus(ctx context.Context) (*state.ClusterStatus, error)
 	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.BlockedGroup
 	SetLimits(ctx context.Context, limits model.Limits) error
 	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)
@@ -37,7 +38,7 @@ type Config struct {
 	Node      model.NodeID
 	Metadata  Metadata
 	Transport *transport.Transport
-	// GetDiskShortage returns metadata.NodeStatus.DiskShortage of this node.
+	// GetDiskShortage returns state.NodeStatus.DiskShortage of this node.
 	GetDiskShortage func() string
 }
 

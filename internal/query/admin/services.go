@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -83,7 +84,7 @@ func (s *server) changeServiceLimit(request *http.Request, output *query.Respons
 }
 
 // diagnoseServices adds a notice for each limited service. Health is unaffected, because a node may be restarted.
-func diagnoseServices(status *api.Status, state *metadata.State) {
+func diagnoseServices(status *api.Status, state *state.State) {
 	status.LimitedServices = state.ListLimitedServices()
 	for _, name := range status.LimitedServices {
 		limit := state.ServiceLimits[name]

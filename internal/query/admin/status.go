@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -68,39 +69,39 @@ func (s *server) serveStatus(request *http.Request, output *query.ResponseStream
 }
 
 // pingMembers describes the members of state by whether this node reaches them.
-func (s *server) pingMembers(ctx context.Context, state *metadata.State) []api.Node {
+func (s *server) pingMembers(ctx context.Context, current *state.State) []api.Node {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	nodes := make([]api.Node, len(state.Members))
+	nodes := make([]api.Node, len(current.Members))
 	var pings sync.WaitGroup
-	for index, id := range slices.Sorted(maps.Keys(state.Members)) {
+	for index, id := range slices.Sorted(maps.Keys(current.Members)) {
 		pings.Go(func() {
-			member := *state.Members[id]
+			member := *current.Members[id]
 			_, err := pingMethod.Call(ctx, s.config.Transport, member.GetPeer(), &transport.Empty{})
 			member.IsDown = err != nil && id != s.config.Node
-			nodes[index] = describeMember(&metadata.MemberStatus{Member: member})
+			nodes[index] = describeMember(&state.MemberStatus{Member: member})
 		})
 	}
 	pings.Wait()
 	return nodes
 }
 
-func describeMember(status *metadata.MemberStatus) api.Node {
+func describeMember(status *state.MemberStatus) api.Node {
 	member := &status.Member
-	state := api.NodeUp
+	current := api.NodeUp
 	switch {
 	case status.IsDrained:
-		state = api.NodeDrained
-	case status.Status.IsDiskFailed, member.IsDown && status.Fault == metadata.FaultSlowDisk,
-		member.IsDown && status.Status.WriteLatency > metadata.SlowDiskLatency:
-		state = api.NodeDiskFailed
+		current = api.NodeDrained
+	case status.Status.IsDiskFailed, member.IsDown && status.Fault == state.FaultSlowDisk,
+		member.IsDown && status.Status.WriteLatency > state.SlowDiskLatency:
+		current = api.NodeDiskFailed
 	case member.IsDown:
-		state = api.NodeDown
+		current = api.NodeDown
 	case member.IsDraining:
-		state = api.NodeDraining
+		current = api.NodeDraining
 	}
 	return api.Node{
-		ID: member.Process.Node, State: state,
+		ID: member.Process.Node, State: current,
 		PeerAddress: member.Address, APIAddress: member.APIAddress, Machine: member.Machine, Zone: member.Zone,
 		IsWritable:     status.Status.IsWritable && !member.IsDown,
 		PartitionCount: status.PartitionCount, ReplicaCount: status.ReplicaCount,

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/display"
@@ -12,7 +12,7 @@ import (
 
 // listTagKeyNotices names the default tag keys that the newest identity rules lack. An upgrade adds none, because that
 // changes fingerprints.
-func listTagKeyNotices(state *metadata.State) []api.Problem {
+func listTagKeyNotices(state *state.State) []api.Problem {
 	keys := state.Identity[len(state.Identity)-1].TagKeys
 	missing := slices.DeleteFunc(model.GetDefaultTagKeys(), func(key string) bool { return slices.Contains(keys, key) })
 	if len(missing) == 0 {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
@@ -214,7 +214,7 @@ func (w *worker) sendRequest(ctx context.Context, parts []tracePart) error {
 		return err
 	}
 	w.acceptedCount.Add(1)
-	w.recordSkips(metadata.ExportSkips{RejectedSpans: uint64(max(response.GetPartialSuccess().GetRejectedSpans(), 0))})
+	w.recordSkips(state.ExportSkips{RejectedSpans: uint64(max(response.GetPartialSuccess().GetRejectedSpans(), 0))})
 	for _, part := range parts {
 		part.trace.nextPart++
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 )
 
 // No status code proves that the content of a request caused its rejection: a gateway passes on the 400 of a
@@ -138,7 +138,7 @@ func (w *worker) runRound(ctx context.Context, part tracePart) {
 // skipPart passes the part at trace.nextPart.
 func (w *worker) skipPart(trace *pendingTrace, rejection error) {
 	if trace.lastSkip == nil {
-		w.recordSkips(metadata.ExportSkips{RejectedTraces: 1})
+		w.recordSkips(state.ExportSkips{RejectedTraces: 1})
 		w.config.Logger.Warn("skipping a trace in the export",
 			"trace_id", trace.Member.Trace.ID, "bucket", trace.Member.Record.Bucket, "error", rejection)
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -44,7 +44,7 @@ func TestFlushSendsOnlyTheExpiringTracesBeforeTheySettle(t *testing.T) {
 			retained.Record.Bucket = 3
 			f.addMember(retained, true)
 			f.isCursorHeld.Store(false)
-			f.requireResult(map[string]int{"expiring": 2, "retained": 1}, metadata.ExportSkips{})
+			f.requireResult(map[string]int{"expiring": 2, "retained": 1}, state.ExportSkips{})
 		})
 	}
 }
@@ -59,7 +59,7 @@ func TestFlushPassesMoreUnsettledAdditionsThanCanBePending(t *testing.T) {
 		f.addMember(registry.Member{Trace: f.putTraceData("expiring")}, false)
 		f.expireBuckets(1)
 		f.isCursorHeld.Store(false)
-		f.requireResult(map[string]int{"expiring": 1, "retained": maxPendingTraces}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"expiring": 1, "retained": maxPendingTraces}, state.ExportSkips{})
 	})
 }
 
@@ -72,7 +72,7 @@ func TestFlushLeavesATraceToAGroupThatRetainsIt(t *testing.T) {
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key}, false)
 		f.expireBuckets(1)
 		f.isCursorHeld.Store(false)
-		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"shared": 1}, state.ExportSkips{})
 	})
 }
 
@@ -123,9 +123,9 @@ func checkSecondDelivery(t *testing.T, expireAndJoin func(f *fixture, member reg
 		f := startFixture(t, "http", func([]string, int) reply { return reply{} })
 		key := f.putTraceData("shared")
 		f.addMember(registry.Member{Trace: key}, false)
-		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"shared": 1}, state.ExportSkips{})
 		expireAndJoin(f, registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: key})
-		f.requireResult(map[string]int{"shared": 2}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"shared": 2}, state.ExportSkips{})
 	})
 }
 

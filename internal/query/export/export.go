@@ -24,7 +24,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
@@ -59,7 +59,7 @@ type Config struct {
 	Backend  *Backend
 	Registry *registry.Service
 	Client   Store
-	Metadata metadata.View
+	Metadata state.View
 	ReadPool *readbudget.Pool
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
@@ -100,11 +100,11 @@ func New(config Config) *Service {
 }
 
 // GetStatus does not block. A nil Service is a disabled export.
-func (s *Service) GetStatus() *metadata.ExportStatus {
+func (s *Service) GetStatus() *state.ExportStatus {
 	if s == nil {
-		return &metadata.ExportStatus{}
+		return &state.ExportStatus{}
 	}
-	status := &metadata.ExportStatus{IsEnabled: true, Lag: s.getLag()}
+	status := &state.ExportStatus{IsEnabled: true, Lag: s.getLag()}
 	for _, w := range s.workers {
 		if skips := w.publishedSkips.Load(); skips != nil {
 			status.Skips.Add(*skips)
@@ -140,8 +140,8 @@ type worker struct {
 	// pendingSince is the StoredAt of the first addition that is not exported, or zero if there is none.
 	pendingSince atomic.Int64
 	// skips holds the shard's totals. publishedSkips is a copy, or nil while this node does not lead the shard.
-	skips          metadata.ExportSkips
-	publishedSkips atomic.Pointer[metadata.ExportSkips]
+	skips          state.ExportSkips
+	publishedSkips atomic.Pointer[state.ExportSkips]
 	flush          atomic.Pointer[flushRequest]
 	term
 }
@@ -275,8 +275,8 @@ func (w *worker) commitProgress(ctx context.Context, state *registry.ShardState)
 }
 
 // recordSkips adds skips to the shard's totals and to the metrics.
-func (w *worker) recordSkips(skips metadata.ExportSkips) {
-	if skips == (metadata.ExportSkips{}) {
+func (w *worker) recordSkips(skips state.ExportSkips) {
+	if skips == (state.ExportSkips{}) {
 		return
 	}
 	skips.LastSkippedAt = w.config.Metadata.GetTime()

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -60,7 +60,7 @@ func TestBackendThatFailsForAllSpansCausesNoSkip(t *testing.T) {
 	isFailing := func(names []string, elapsed time.Duration) bool { return len(names) > 0 && elapsed < 20*time.Minute }
 	runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
 		f.storeTraces(40, "valid", 30*time.Second)
-		f.requireResult(map[string]int{"valid": 40}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"valid": 40}, state.ExportSkips{})
 	})
 }
 
@@ -74,7 +74,7 @@ func TestShortOutageCausesNoSkip(t *testing.T) {
 		runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
 			remainingCount = failureCount
 			f.storeTraces(3, "valid", 0)
-			f.requireResult(map[string]int{"valid": 3}, metadata.ExportSkips{})
+			f.requireResult(map[string]int{"valid": 3}, state.ExportSkips{})
 		})
 	}
 }
@@ -92,7 +92,7 @@ func TestOneFailingReplicaCausesNoSkip(t *testing.T) {
 		runWithEachFailure(t, isFailing, func(_ string, f *fixture) {
 			random, requestCount = rand.New(rand.NewPCG(1, 2)), 0
 			f.storeTraces(100, "valid", time.Second)
-			f.requireResult(map[string]int{"valid": 100}, metadata.ExportSkips{})
+			f.requireResult(map[string]int{"valid": 100}, state.ExportSkips{})
 		})
 	}
 }
@@ -106,10 +106,10 @@ func TestFailingTraceDelaysNoOtherAndIsSkippedOnlyForItsContent(t *testing.T) {
 		f.storeTraces(40, "valid", 30*time.Second)
 		require.Equal(f.t, map[string]int{"valid": 40}, f.getDeliveries())
 		if !slices.Contains([]string{"400", "413", "500", "invalid", "internal", "size"}, failure) {
-			f.requireResult(map[string]int{"valid": 40, "failing": 3}, metadata.ExportSkips{})
+			f.requireResult(map[string]int{"valid": 40, "failing": 3}, state.ExportSkips{})
 			return
 		}
-		f.requireResult(map[string]int{"valid": 40}, metadata.ExportSkips{RejectedTraces: 3})
+		f.requireResult(map[string]int{"valid": 40}, state.ExportSkips{RejectedTraces: 3})
 		require.InDelta(f.t, 40, testutil.ToFloat64(f.service.sentTraces), 0)
 		require.InDelta(f.t, 3, testutil.ToFloat64(f.service.rejectedTraces), 0)
 	})
@@ -145,7 +145,7 @@ func TestNewLeaderCountsNoDeliveredTraceAsExpired(t *testing.T) {
 			f.state.ExpiredBefore = 2
 			f.endTerm()
 		})
-		f.requireResult(map[string]int{"shared": 1}, metadata.ExportSkips{ExpiredMemberships: 1})
+		f.requireResult(map[string]int{"shared": 1}, state.ExportSkips{ExpiredMemberships: 1})
 	})
 }
 
@@ -160,7 +160,7 @@ func TestUnreadableTraceDelaysNoOtherAndIsRetried(t *testing.T) {
 		require.GreaterOrEqual(t, f.service.getLag(), 10*time.Minute)
 		require.Less(t, testutil.ToFloat64(f.service.failures), 30.0)
 		f.updateStore(func() { f.unreadableTrace = model.TraceKey{} })
-		f.requireResult(map[string]int{"valid": 11, "unreadable": 1}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"valid": 11, "unreadable": 1}, state.ExportSkips{})
 	})
 }
 
@@ -171,7 +171,7 @@ func TestLargeTraceIsSplitAndOnlyItsOversizedSpanIsSkipped(t *testing.T) {
 		f.storeTrace("before", padName("oversized", 5<<20), "after")
 		f.storeTraces(10, "valid", 30*time.Second)
 		f.requireResult(map[string]int{"large": 10_000, "before": 1, "after": 1, "valid": 10},
-			metadata.ExportSkips{RejectedTraces: 1})
+			state.ExportSkips{RejectedTraces: 1})
 	})
 }
 
@@ -189,7 +189,7 @@ func TestBacklogPassesSizeAndRateLimitsWithoutDuplicates(t *testing.T) {
 				return reply{}
 			})
 			f.storeTraces(300, padName("valid", 10_000), 0)
-			f.requireResult(map[string]int{"valid": 300}, metadata.ExportSkips{})
+			f.requireResult(map[string]int{"valid": 300}, state.ExportSkips{})
 		})
 	}
 }
@@ -201,7 +201,7 @@ func TestEachUnsentMembershipCountsWhenItExpires(t *testing.T) {
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}, false)
 		time.Sleep(time.Minute)
 		f.updateStore(func() { f.state.ExpiredBefore = 2 })
-		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredMemberships: 3})
+		f.requireResult(map[string]int{"retained": 1}, state.ExportSkips{ExpiredMemberships: 3})
 		require.InDelta(f.t, 3, testutil.ToFloat64(f.service.expiredMemberships), 0)
 	})
 }
@@ -214,7 +214,7 @@ func TestNewLeaderExportsTraceWhosePreferredGroupHasExpired(t *testing.T) {
 		f.updateStore(func() { f.state.ExpiredBefore = 2 })
 		time.Sleep(time.Minute)
 		f.updateStore(func() { f.endTerm() })
-		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"retained": 1}, state.ExportSkips{})
 	})
 }
 
@@ -232,7 +232,7 @@ func TestUnselectedGroupThatExpiresLaterIsNoProofOfDelivery(t *testing.T) {
 					f.endTerm()
 				}
 			})
-			f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredMemberships: 1})
+			f.requireResult(map[string]int{"retained": 1}, state.ExportSkips{ExpiredMemberships: 1})
 		})
 	}
 }
@@ -250,7 +250,7 @@ func TestUnlistedMembershipCountsLikeAListedOne(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.addMember(registry.Member{Record: registry.RecordKey{Bucket: 2}, Trace: f.storeTrace("retained")}, false)
 		f.updateStore(func() { f.state.ExpiredBefore = 2 })
-		f.requireResult(map[string]int{"retained": 1}, metadata.ExportSkips{ExpiredMemberships: maxPendingTraces + 1})
+		f.requireResult(map[string]int{"retained": 1}, state.ExportSkips{ExpiredMemberships: maxPendingTraces + 1})
 	})
 }
 
@@ -277,7 +277,7 @@ func TestFurtherPartsOfARejectedTraceAreSkippedAfterOneRound(t *testing.T) {
 		f.storeTrace(append(slices.Repeat([]string{padName("malformed", 60_000)}, 16), padName("last", 60_000))...)
 		f.storeTraces(120, "valid", time.Second)
 		require.Less(t, f.service.getLag(), 10*time.Second)
-		f.requireResult(map[string]int{"valid": 120, "last": 1}, metadata.ExportSkips{RejectedTraces: 1})
+		f.requireResult(map[string]int{"valid": 120, "last": 1}, state.ExportSkips{RejectedTraces: 1})
 	})
 }
 
@@ -291,7 +291,7 @@ func TestSharedTraceIsSentByALaterGroupOnlyIfThePreferredShardStalls(t *testing.
 		f.storeSharedTrace("stalled")
 		time.Sleep(standbyTimeout / 2)
 		f.updateStore(func() { f.remoteCursor = 1 })
-		f.requireResult(map[string]int{"local": 1, "stalled": 1}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"local": 1, "stalled": 1}, state.ExportSkips{})
 	})
 }
 
@@ -309,7 +309,7 @@ func TestTraceWithALargeResourceFitsInRequests(t *testing.T) {
 			f.traces[key] = otlptest.EncodeField(1, resource, otlptest.EncodeField(2, slices.Repeat(span, spanCount)))
 		})
 		f.addMember(registry.Member{Trace: key}, true)
-		f.requireResult(map[string]int{"large": spanCount}, metadata.ExportSkips{})
+		f.requireResult(map[string]int{"large": spanCount}, state.ExportSkips{})
 	})
 }
 

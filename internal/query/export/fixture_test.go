@@ -24,7 +24,7 @@ import (
 	grpcmetadata "google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -61,7 +61,7 @@ type fixture struct {
 	unreadableTrace model.TraceKey
 	// summaryCounts counts the calls of GetSummary by shard.
 	summaryCounts [2]int
-	// isCursorHeld makes metadata.State.Cursor zero, so that no addition settles.
+	// isCursorHeld makes state.State.Cursor zero, so that no addition settles.
 	isCursorHeld atomic.Bool
 }
 
@@ -170,15 +170,15 @@ func (f *fixture) addMember(member registry.Member, isRepresentative bool) {
 }
 
 // requireResult requires, after 10 minutes, that the cursor is at the end, with these deliveries and skips.
-func (f *fixture) requireResult(deliveries map[string]int, skips metadata.ExportSkips) {
+func (f *fixture) requireResult(deliveries map[string]int, skips state.ExportSkips) {
 	f.t.Helper()
 	time.Sleep(10 * time.Minute)
 	require.Equal(f.t, deliveries, f.getDeliveries())
-	state, _ := f.watchShard()
-	require.Equal(f.t, state.NextSequence, state.ExportCursor)
-	skips.LastSkippedAt = state.ExportSkips.LastSkippedAt
-	require.Equal(f.t, skips, *state.ExportSkips)
-	require.Equal(f.t, &metadata.ExportStatus{IsEnabled: true, Skips: skips}, f.service.GetStatus())
+	current, _ := f.watchShard()
+	require.Equal(f.t, current.NextSequence, current.ExportCursor)
+	skips.LastSkippedAt = current.ExportSkips.LastSkippedAt
+	require.Equal(f.t, skips, *current.ExportSkips)
+	require.Equal(f.t, &state.ExportStatus{IsEnabled: true, Skips: skips}, f.service.GetStatus())
 }
 
 func (f *fixture) getDeliveries() map[string]int {
@@ -240,15 +240,15 @@ func (f *fixture) Dial(ctx context.Context, _ string) (net.Conn, error) {
 
 func (f *fixture) GetTime() model.Time { return model.Time(time.Now().UnixMilli()) }
 
-func (f *fixture) GetState() *metadata.State {
-	state := &metadata.State{FormatVersion: model.LatestFormatVersion}
+func (f *fixture) GetState() *state.State {
+	state := &state.State{FormatVersion: model.LatestFormatVersion}
 	if !f.isCursorHeld.Load() {
 		state.Cursor = f.GetTime()
 	}
 	return state
 }
 
-func (f *fixture) WatchState() (*metadata.State, <-chan struct{}) {
+func (f *fixture) WatchState() (*state.State, <-chan struct{}) {
 	changed := make(chan struct{})
 	time.AfterFunc(time.Second, func() { close(changed) })
 	return f.GetState(), changed

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/readbudget"
 )
 
@@ -27,7 +27,7 @@ func TestTracesThatTimeOutDelayNoOtherShard(t *testing.T) {
 		startShard("slow", reply{httpStatus: withholdResponse})
 		healthy := startShard("valid", reply{})
 		require.NotEmpty(t, healthy.getDeliveries(), "the trace of the third shard is not delivered after 20 s")
-		healthy.requireResult(map[string]int{"valid": 1}, metadata.ExportSkips{})
+		healthy.requireResult(map[string]int{"valid": 1}, state.ExportSkips{})
 	})
 }
 
@@ -52,7 +52,7 @@ func TestLargeBatchHoldsMemoryForOnlyOneTimeout(t *testing.T) {
 					synctest.Wait()
 					require.Zero(t, pool.GetReservedSize())
 				}
-				f.requireResult(map[string]int{"valid": 40, "slow": 1}, metadata.ExportSkips{})
+				f.requireResult(map[string]int{"valid": 40, "slow": 1}, state.ExportSkips{})
 			})
 		})
 	}

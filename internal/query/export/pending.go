@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -85,11 +85,11 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 }
 
 // passExpired raises nextSequence to end, over additions that have expired before they were listed.
-func (w *worker) passExpired(state *registry.ShardState, end uint64) {
+func (w *worker) passExpired(current *registry.ShardState, end uint64) {
 	isDelegated := w.getFlush().isDelegated
-	var skips metadata.ExportSkips
+	var skips state.ExportSkips
 	for ; w.nextSequence < end; w.nextSequence++ {
-		if !isDelegated[w.nextSequence] && !state.HasExportPassed(w.nextSequence) {
+		if !isDelegated[w.nextSequence] && !current.HasExportPassed(w.nextSequence) {
 			skips.ExpiredMemberships++
 		}
 	}
@@ -100,7 +100,7 @@ func (w *worker) passExpired(state *registry.ShardState, end uint64) {
 // that count as rejected.
 func (w *worker) removeExpired(expiredBefore model.Time) {
 	isDelegated := w.getFlush().isDelegated
-	var skips metadata.ExportSkips
+	var skips state.ExportSkips
 	w.pending = slices.DeleteFunc(w.pending, func(trace *pendingTrace) bool {
 		isExpired := trace.Member.Record.Bucket < expiredBefore
 		if isExpired && trace.lastSkip == nil && !isDelegated[trace.Sequence] {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/store/registry"
@@ -22,7 +22,7 @@ const settleTime = 2 * time.Second
 
 // isSettled reports whether no membership that is preferred to addition can still appear: the trace's own flow is
 // decided, and every earlier addition is committed.
-func isSettled(addition *registry.Addition, state *metadata.State, now model.Time) bool {
+func isSettled(addition *registry.Addition, state *state.State, now model.Time) bool {
 	return addition.StoredAt < now.Add(-settleTime) && addition.Member.Trace.Start < state.Cursor
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -228,7 +228,7 @@ func (r *Reader) VisitBuckets(ctx context.Context, starts model.TimeRange, visit
 }
 
 func (r *Reader) getStats(ctx context.Context) (any, error) {
-	var counters metadata.Counters
+	var counters state.Counters
 	var summary *StoreSummary
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {

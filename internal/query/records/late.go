@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -65,7 +65,7 @@ func (r *Reader) streamLateReport(ctx context.Context, output *query.ResponseStr
 	var totals lateCounts
 	output.AppendText(`{"from":"` + api.FormatTime(from.UTC()) + `",`)
 	output.AppendText(`"window":"` + r.State.Settings.Window.String() + `",`)
-	output.AppendText(`"max_window":"` + metadata.MaxWindow.String() + `","late":[`)
+	output.AppendText(`"max_window":"` + state.MaxWindow.String() + `","late":[`)
 	if isSummary {
 		totals, err = r.readLateCounts(ctx, starts, service)
 	} else {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -135,7 +135,7 @@ func TestGroupOfAVersion5BucketKeepsItsFirst1000Members(t *testing.T) {
 		traces := makeTopic(0, 2000, 0)
 		traces[0].flow = 2
 		f := startFixture(t, 1, newPipeline(1, traces))
-		f.EditState(func(state *metadata.State) { state.Version6From = origin + 1 })
+		f.EditState(func(state *state.State) { state.Version6From = origin + 1 })
 		f.setLimits(100_000, 1)
 		f.runUntil(bucket)
 		require.Equal(t, 1001, f.readGroups()[traces[0].TraceKey].MemberCount)

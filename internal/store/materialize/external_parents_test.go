@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -76,8 +76,8 @@ func TestRepeatThatMayBeTornGivesItsRecordAnExternalParentAndAVerdict(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		fragment, torn := newOrphan(0, 0, 2, false), newOrphan(1, bucket-1, 2, true)
 		f := startFixture(t, 1, newPipeline(1, []*trace{fragment, torn}))
-		f.EditState(func(state *metadata.State) {
-			state.Refusals = metadata.RefusalHistory{{From: torn.Start, To: torn.Start + 1}}
+		f.EditState(func(current *state.State) {
+			current.Refusals = state.RefusalHistory{{From: torn.Start, To: torn.Start + 1}}
 		})
 		f.runUntil(2 * bucket)
 		group := f.readGroups()[fragment.TraceKey]

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus/consensustest"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/materialize"
@@ -39,7 +39,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 	f := &fixture{t: t, pipeline: p, reported: origin}
 	p.view = f
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
-		f.EditState(func(state *metadata.State) { state.Settings.Lookback = p.lookback.Sub(0) })
+		f.EditState(func(state *state.State) { state.Settings.Lookback = p.lookback.Sub(0) })
 		metrics := prometheus.NewRegistry()
 		f.metrics, f.replicas = append(f.metrics, metrics), append(f.replicas, service.ListShards()[0])
 		materializer := materialize.New(materialize.Config{
@@ -106,7 +106,7 @@ func (f *fixture) reportPartitions(partitions ...model.Partition) {
 func (f *fixture) releaseData() model.Time {
 	cursor := min(f.GetSummary(0).Progress.Cursor, f.GetSummary(1).Progress.Cursor)
 	require.GreaterOrEqual(f.t, cursor, f.GetState().Cursor)
-	f.EditState(func(state *metadata.State) { state.Cursor = cursor })
+	f.EditState(func(state *state.State) { state.Cursor = cursor })
 	return cursor
 }
 
@@ -152,7 +152,7 @@ func (f *fixture) runUntil(offset model.Time) {
 }
 
 func (f *fixture) setLimits(maxGroupTraces, maxBucketLinkedTraces int) {
-	f.EditState(func(state *metadata.State) {
+	f.EditState(func(state *state.State) {
 		state.Limits.MaxGroupTraces, state.Limits.MaxBucketLinkedTraces = maxGroupTraces, maxBucketLinkedTraces
 	})
 }

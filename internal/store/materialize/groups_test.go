@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -223,7 +223,7 @@ func TestRetentionKeepsSharedTraces(t *testing.T) {
 		f := startFixture(t, 1, newPipeline(1, []*trace{old, recent}))
 		f.runUntil(4 * bucket)
 		expireBuckets := func(before model.Time) []registry.Membership {
-			f.EditState(func(state *metadata.State) { state.Expiry.Horizon = before })
+			f.EditState(func(state *state.State) { state.Expiry.Horizon = before })
 			f.WaitUntil("the buckets expire", func() bool { return f.GetSummary(0).ExpiredBefore == before })
 			memberships, err := f.Client.FindTrace(t.Context(), old.ID)
 			require.NoError(t, err)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -26,7 +26,7 @@ type additionRange struct {
 }
 
 // ListProgress is registry.Service.ListProgress, with each Cursor held back until runLateMarks has reached it.
-func (s *Service) ListProgress() []metadata.ShardProgress {
+func (s *Service) ListProgress() []state.ShardProgress {
 	shards := s.config.Registry.ListProgress()
 	for index := range shards {
 		shards[index].Cursor = min(shards[index].Cursor, model.Time(s.lateCursors[shards[index].Shard].Load()))

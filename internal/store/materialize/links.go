@@ -24,7 +24,7 @@ func (s *Service) AreLinksBehind() bool {
 	return s.config.Registry.GetLinkLag() > (intervalsPerScan+1)*s.settings.ReportInterval+linkLagTolerance
 }
 
-// GetLinkBacklog returns metadata.NodeStatus.LinkBacklog. It does not block.
+// GetLinkBacklog returns state.NodeStatus.LinkBacklog. It does not block.
 func (s *Service) GetLinkBacklog() time.Duration {
 	// The tasks of a step have its start as their anchor, and should be finished when the next step is due.
 	lag := s.config.Registry.GetLinkTaskLag()

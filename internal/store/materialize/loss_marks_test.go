@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -17,7 +17,7 @@ func TestMemberThatALostSpanCouldHaveMadeLateMarksTheBucket(t *testing.T) {
 			member, representative := newTrace(0, memberOffset, 2), newTrace(1, memberOffset+lookback/2, 4, 0)
 			f := startFixture(t, 1, newPipeline(1, []*trace{member, representative}))
 			lostAt := member.Start - distance
-			f.EditState(func(state *metadata.State) { state.Losses = []model.TimeRange{{From: lostAt, To: lostAt + 1}} })
+			f.EditState(func(state *state.State) { state.Losses = []model.TimeRange{{From: lostAt, To: lostAt + 1}} })
 			f.runUntil(memberOffset + lookback + bucket)
 			buckets := f.GetSummary(0).Buckets
 			require.Len(t, buckets, 2)

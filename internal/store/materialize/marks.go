@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/shape"
@@ -19,14 +19,14 @@ const containerBatchSize = 512
 
 // marker decides which records of a batch may be partial.
 type marker struct {
-	state *metadata.State
+	state *state.State
 	// intact has the traces that opened near a rejection, and of which no node has rejected a span.
 	intact map[model.TraceKey]bool
 	shapes shape.Decoder
 }
 
 // waitForMetadata returns a state that has the identity rules of claims, and every refusal that can have cut them.
-func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) (*metadata.State, error) {
+func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) (*state.State, error) {
 	var newestStart model.Time
 	for _, claim := range claims {
 		newestStart = max(newestStart, claim.Trace.Start)
@@ -35,7 +35,7 @@ func (w *worker) waitForMetadata(ctx context.Context, claims []registry.Member) 
 }
 
 // waitForFinalPeriods is waitForMetadata for the traces that opened at or before newestStart.
-func (w *worker) waitForFinalPeriods(ctx context.Context, newestStart model.Time) (*metadata.State, error) {
+func (w *worker) waitForFinalPeriods(ctx context.Context, newestStart model.Time) (*state.State, error) {
 	state, changed := w.config.Metadata.WatchState()
 	for state.GetFinalRefusalsEnd() <= newestStart.Add(w.settings.Window) {
 		if err := notify.Wait(ctx, changed); err != nil {
@@ -48,7 +48,7 @@ func (w *worker) waitForFinalPeriods(ctx context.Context, newestStart model.Time
 
 // newMarker takes the result of waitForMetadata. It must precede the fetch of claims, because nodes remember their
 // rejections only while they run.
-func (w *worker) newMarker(ctx context.Context, state *metadata.State, claims []registry.Member) (*marker, error) {
+func (w *worker) newMarker(ctx context.Context, state *state.State, claims []registry.Member) (*marker, error) {
 	m := &marker{state: state}
 	if len(state.Rejections.Periods) == 0 {
 		return m, nil

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -141,7 +141,7 @@ func TestOnlyRetainedShapesContainAFlow(t *testing.T) {
 			newFan(5, 3*bucket, 0b100011), newFan(6, 3*bucket, 0b1000011),
 		}))
 		f.runUntil(6 * bucket)
-		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = origin + 2*bucket })
+		f.EditState(func(state *state.State) { state.Expiry.Horizon = origin + 2*bucket })
 		time.Sleep(time.Minute)
 		require.Equal(t, origin+2*bucket, f.GetSummary(1).ExpiredBefore)
 		f.runUntil(later + bucket)
@@ -157,7 +157,7 @@ func TestFlowThatIsFirstSeenAtFormatVersion5IsJudgedInItsFirstRecordOfVersion6(t
 		marked := []*trace{newFan(0, 0, 7), newFan(1, 1, 6), newFan(2, 2*bucket, 7)}
 		whole, part, torn := newFan(3, 3*bucket, 7), newFan(4, 3*bucket, 6), newFan(5, upgrade, 1)
 		f := startFixture(t, 1, newPipeline(1, append(marked, whole, part, torn)))
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
+		f.EditState(func(state *state.State) { state.FormatVersion = model.FormatVersion5 })
 		f.runUntil(bucket)
 		// An earlier release leaves such a task if it stops while a machine is silent.
 		check := registry.Task{
@@ -169,7 +169,7 @@ func TestFlowThatIsFirstSeenAtFormatVersion5IsJudgedInItsFirstRecordOfVersion6(t
 				return shard.NewWriter(0).Commit(t.Context(), registry.Outcome{Claims: []registry.Task{check}}) == nil
 			})
 		})
-		f.EditState(func(state *metadata.State) {
+		f.EditState(func(state *state.State) {
 			state.FormatVersion, state.Version6From = model.FormatVersion6, origin+upgrade
 		})
 		f.runUntil(5 * bucket)

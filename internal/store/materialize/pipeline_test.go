@@ -17,7 +17,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry/registrytest"
@@ -102,7 +102,7 @@ type pipeline struct {
 	windows  map[model.TraceID][]assembly.Window
 	incoming map[model.TraceID][]assembly.IncomingLink
 	lookback model.Time
-	view     metadata.View
+	view     state.View
 
 	mutex                 sync.Mutex
 	random                *rand.Rand

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
@@ -173,7 +173,7 @@ func testGuaranteedReach(t *testing.T, upgradeAt model.Time) {
 				p.failureProbability = 0.04 * float64(seed%3)
 				f := startFixture(t, seed, p)
 				for f.reported < origin+randomDuration {
-					f.EditState(func(state *metadata.State) {
+					f.EditState(func(state *state.State) {
 						if state.FormatVersion = model.FormatVersion5; f.reported >= upgradeAt {
 							state.FormatVersion = model.FormatVersion6
 						}

@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/segment"
@@ -61,7 +61,7 @@ type rejectedTraces struct {
 }
 
 // releaseFilters requires mutex.
-func (r *rejectedTraces) releaseFilters(state *metadata.State) {
+func (r *rejectedTraces) releaseFilters(state *state.State) {
 	r.filters = slices.DeleteFunc(r.filters, func(filter rejectionFilter) bool {
 		return state.GetNearRange(filter.times).To < state.Cursor
 	})
@@ -105,7 +105,7 @@ func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest
 // findIntact returns those of traces of which no live member of state has rejected a span. It returns none if a member
 // does not answer.
 func (s *Service) findIntact(
-	ctx context.Context, state *metadata.State, traces []model.TraceKey,
+	ctx context.Context, state *state.State, traces []model.TraceKey,
 ) map[model.TraceKey]bool {
 	var mutex sync.Mutex
 	intact := make(map[model.TraceKey]bool, len(traces))

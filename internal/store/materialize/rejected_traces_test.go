@@ -7,27 +7,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
 // maxFalsePositiveRate is the part of the unrelated traces that the filters may report as rejected.
 const maxFalsePositiveRate = 0.05
 
-// stateTimeView is a metadata.View whose time is that of its state.
+// stateTimeView is a state.View whose time is that of its state.
 type stateTimeView struct {
-	metadata.View
-	state metadata.State
+	state.View
+	state state.State
 }
 
-func (v *stateTimeView) GetState() *metadata.State { return &v.state }
-func (v *stateTimeView) GetTime() model.Time       { return v.state.Time }
+func (v *stateTimeView) GetState() *state.State { return &v.state }
+func (v *stateTimeView) GetTime() model.Time    { return v.state.Time }
 
 // measureFalsePositiveRate rejects traceRate traces a second for 5 minutes, with a FilterBudget of 256 KiB. It returns
 // the highest rate among the traces that are stored in one second.
 func measureFalsePositiveRate(t *testing.T, traceRate int) (maxRate float64) {
 	const storingDelaySeconds, sampleCount = 35, 5000
-	view := &stateTimeView{state: metadata.State{Settings: model.Settings{Window: 30 * time.Second}}}
+	view := &stateTimeView{state: state.State{Settings: model.Settings{Window: 30 * time.Second}}}
 	service := &Service{config: Config{Metadata: view, FilterBudget: 256 << 10}, settings: view.state.Settings}
 	newKey := func(second, index int) (key model.TraceKey) {
 		binary.LittleEndian.PutUint64(key.ID[:], uint64(second)<<32+uint64(index))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -19,13 +19,13 @@ func TestShardExpiresOnlyWhatTheMetadataHasCommitted(t *testing.T) {
 		stored := newTrace(0, 0, 2)
 		f := startFixture(t, 1, newPipeline(1, []*trace{stored}))
 		f.runUntil(4 * bucket)
-		f.EditState(func(state *metadata.State) { state.Time = f.GetTime() })
+		f.EditState(func(state *state.State) { state.Time = f.GetTime() })
 		retention, end := f.GetState().Limits.Retention, stored.Start+bucket
 		f.Time.Add(2 * retention.Milliseconds())
 		time.Sleep(2 * time.Minute)
 		require.Len(t, f.readGroups(), 1)
 
-		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = end })
+		f.EditState(func(state *state.State) { state.Expiry.Horizon = end })
 		f.WaitUntil("the bucket expires", func() bool { return f.GetSummary(0).ExpiredBefore == end })
 	})
 }
@@ -50,7 +50,7 @@ func TestExpiringGroupStopsGrowingAndIsKeptForTheExportUntilATimeout(t *testing.
 		f := startFixture(t, 1, p)
 		f.runUntil(4 * bucket)
 		require.Equal(t, 2, f.readGroups()[target.TraceKey].MemberCount)
-		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = origin + bucket })
+		f.EditState(func(state *state.State) { state.Expiry.Horizon = origin + bucket })
 		f.WaitUntil("the flush starts", func() bool { return model.Time(flushedBefore.Load()) == origin+bucket })
 		f.runUntil(12 * bucket) // The link to an old window waits for as long as its age.
 		memberCount := f.readGroups()[target.TraceKey].MemberCount
@@ -58,7 +58,7 @@ func TestExpiringGroupStopsGrowingAndIsKeptForTheExportUntilATimeout(t *testing.
 		require.Equal(t, 2, memberCount)
 		f.WaitUntil("the bucket expires", func() bool { return f.GetSummary(0).ExpiredBefore == origin+bucket })
 
-		f.EditState(func(state *metadata.State) { state.Expiry.Horizon = origin + 3*bucket })
+		f.EditState(func(state *state.State) { state.Expiry.Horizon = origin + 3*bucket })
 		time.Sleep(31 * time.Second)
 		require.Equal(t, origin+3*bucket, f.GetSummary(0).ExpiredBefore)
 	})

@@ -25,7 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
@@ -77,7 +77,7 @@ type Config struct {
 	Shards   Shards
 	Index    Index
 	Streams  Streams
-	Metadata metadata.View
+	Metadata state.View
 	// MemoryBudget sizes the fetches and the link plans, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
 	// FilterBudget bounds the bytes in which the node remembers the traces that service limits have cut.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -104,13 +104,13 @@ func TestLargeTraceWaitsForTheMetadataOfItsWindow(t *testing.T) {
 		f.reportInterval()
 		f.WaitUntil("the claim is deferred", func() bool { return f.GetSummary(0).Progress.CompleteCursor == f.reported })
 		frontier := f.GetState().Frontier
-		f.EditState(func(state *metadata.State) { state.Frontier = 0 })
+		f.EditState(func(state *state.State) { state.Frontier = 0 })
 		f.RestartReplicas()
 		close(p.unblocked)
 		time.Sleep(time.Minute)
 		require.Zero(t, f.getTotals().CompleteCount)
 
-		f.EditState(func(state *metadata.State) { state.Frontier = frontier })
+		f.EditState(func(state *state.State) { state.Frontier = frontier })
 		f.RestartReplicas()
 		f.WaitUntil("the trace is stored", func() bool { return f.getTotals().CompleteCount == 1 })
 	})

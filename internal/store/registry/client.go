@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -26,12 +26,12 @@ var ErrExpired = errors.New("the record expired during the read")
 // Client calls the leaders of the shards. Every read is linearizable, and every method retries
 // until its context ends. It is safe for concurrent use.
 type Client struct {
-	view   metadata.View
+	view   state.View
 	shards []*consensus.Client
 }
 
 // NewClient returns a client for the cluster that view, which must already be valid, describes.
-func NewClient(t *transport.Transport, view metadata.View) *Client {
+func NewClient(t *transport.Transport, view state.View) *Client {
 	client := &Client{view: view}
 	for shard := range model.Shard(view.GetState().Settings.ShardCount) {
 		listAddresses := func() []string { return view.GetState().ListShardAddresses(shard) }

@@ -3,7 +3,7 @@ package registry
 import (
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/subset"
@@ -47,7 +47,7 @@ func appendContainer(
 
 // readContainers returns the containers of a page of the flows from the key from on, and page.Next. No candidate opens
 // before the bucket of state.Cursor, so only the later flows need the header of their first record.
-func (s *Snapshot) readContainers(from key, state *metadata.State) (containers []subset.Container, next []byte) {
+func (s *Snapshot) readContainers(from key, state *state.State) (containers []subset.Container, next []byte) {
 	var keys []RecordKey
 	var lifetimes []model.TimeRange
 	var shapes shape.Decoder

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -14,7 +14,7 @@ const maxExportedRanges = 256
 // ExportProgress is the body of an exportProgressCommand.
 type ExportProgress struct {
 	Cursor uint64
-	Skips  metadata.ExportSkips
+	Skips  state.ExportSkips
 	// Ranges has the additions after Cursor that need no further export.
 	Ranges SequenceRanges `cbor:",omitempty"`
 }

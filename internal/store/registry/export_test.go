@@ -3,7 +3,7 @@ package registry
 import (
 	"context"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -56,7 +56,7 @@ func (w *Writer) CommitAround(ctx context.Context, outcome Outcome, interrupt fu
 }
 
 // FindFirstWhole returns the result of findFirstWhole for a stored flow, and the number of rows that it has read.
-func (s *Snapshot) FindFirstWhole(id model.Fingerprint, state *metadata.State) (firstWhole model.Time, rowCount int) {
+func (s *Snapshot) FindFirstWhole(id model.Fingerprint, state *state.State) (firstWhole model.Time, rowCount int) {
 	flows := []Flow{{Fingerprint: id, FirstSeen: allBuckets}}
 	s.inheritFlows(flows)
 	s.rowCount = 0

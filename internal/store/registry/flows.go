@@ -9,7 +9,7 @@ import (
 	"sort"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 )
@@ -238,7 +238,7 @@ func listEmptyFlows(records []*Record) []Flow {
 }
 
 // inheritFirstBuckets is inheritFlows, and also sets FirstWhole where the entries lack it.
-func (s *Snapshot) inheritFirstBuckets(flows []Flow, state *metadata.State) (ends []model.Time) {
+func (s *Snapshot) inheritFirstBuckets(flows []Flow, state *state.State) (ends []model.Time) {
 	ends = s.inheritFlows(flows)
 	for index := range flows {
 		if flow := &flows[index]; flow.FirstWhole == 0 {
@@ -253,7 +253,7 @@ func (s *Snapshot) inheritFirstBuckets(flows []Flow, state *metadata.State) (end
 // buildFlowSegment sets the FirstSeen and FirstWhole of records, which are in order of key, and returns the change
 // that adds them to their flows. claims is Outcome.Claims.
 func (s *Snapshot) buildFlowSegment(
-	records []*Record, claims []Task, state *metadata.State, emitRow func(key, value []byte),
+	records []*Record, claims []Task, state *state.State, emitRow func(key, value []byte),
 ) segmentChange {
 	builder := flowIndex.newBuilder(records[len(records)-1].Key.Bucket, rand.Uint64(), emitRow)
 	records = slices.Clone(records)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -18,7 +18,7 @@ func TestSumsOfLateCountsEqualTheirBucketsAcrossAnUpgradeAndExpiry(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		const bucketCount, upgradeIndex, retainedCount = 200, 45, 110
 		f := startFixture(t)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion3 })
+		f.EditState(func(state *state.State) { state.FormatVersion = model.FormatVersion3 })
 		// The long name makes pages end within a bucket.
 		services := []string{"", strings.Repeat("a", 100<<10), "b"}
 		requireSums := func(from, to, end model.Time) {
@@ -40,7 +40,7 @@ func TestSumsOfLateCountsEqualTheirBucketsAcrossAnUpgradeAndExpiry(t *testing.T)
 		}
 		for index := range model.Time(bucketCount) {
 			if index == upgradeIndex {
-				f.EditState(func(state *metadata.State) { state.FormatVersion = model.LatestFormatVersion })
+				f.EditState(func(state *state.State) { state.FormatVersion = model.LatestFormatVersion })
 			}
 			report, end := makeReport(origin+index*bucket, 0, 0, 1), index+1
 			for _, service := range services {

@@ -9,7 +9,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry/registrytest"
 )
@@ -63,7 +63,7 @@ func TestForcedShardMarksOnlyBothEndsOfALongDowntimeAtFormatVersion5(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		const end = origin + 10_000_000*bucket
 		f := startFixture(t)
-		f.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
+		f.EditState(func(state *state.State) { state.FormatVersion = model.FormatVersion5 })
 		survivor := f.forceLaggingReplica(func() { f.Time.Store(int64(end + registrytest.Window)) })
 		require.Len(t, f.GetSummary(0).Buckets, 1024)
 		expected := []model.TimeRange{{From: origin + bucket, To: origin + 513*bucket}, {From: end - 512*bucket, To: end}}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -13,7 +13,7 @@ type Mark uint8
 
 // The values of Mark.
 const (
-	// NoMark is that of a bucket before metadata.State.GetStoredMarksStart. State.MayBePartial decides there.
+	// NoMark is that of a bucket before state.State.GetStoredMarksStart. State.MayBePartial decides there.
 	NoMark Mark = iota
 	Whole
 	Partial
@@ -23,7 +23,7 @@ const (
 const NoWholeRecord = allBuckets
 
 // IsPartial reports whether a record with mark m, whose representative opened at start, may be partial.
-func (m Mark) IsPartial(state *metadata.State, start model.Time) bool {
+func (m Mark) IsPartial(state *state.State, start model.Time) bool {
 	return m == Partial || m == NoMark && state.MayBePartial(start)
 }
 
@@ -53,7 +53,7 @@ func (t Task) GetMark() Mark { return Mark(t.Action &^ (fragmentFlag | noveltyFl
 
 // SetMarks sets the mark of each record that PutRepresentative has added, and lets Commit find those that are pending.
 // The frontier of state must have passed the records.
-func (w *Writer) SetMarks(state *metadata.State, getMark func(trace model.TraceKey, encodedShape []byte) Mark) {
+func (w *Writer) SetMarks(state *state.State, getMark func(trace model.TraceKey, encodedShape []byte) Mark) {
 	for _, record := range w.records {
 		record.Mark = getMark(record.Representative, record.Shape)
 		if HasNovelty(state, record.Representative.Start) {
@@ -94,7 +94,7 @@ func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, isPartial func(mar
 }
 
 // findFirstWhole returns the FirstWhole of a stored flow whose entries lack it, because its records have NoMark.
-func (s *Snapshot) findFirstWhole(flow *Flow, state *metadata.State) model.Time {
+func (s *Snapshot) findFirstWhole(flow *Flow, state *state.State) model.Time {
 	if !flow.IsAnnounced {
 		return NoWholeRecord
 	}

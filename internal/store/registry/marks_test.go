@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -18,7 +18,7 @@ const (
 
 // storeEarlierRecords stores a record of flow 0 with NoMark in each bucket from the origin to lastEarlierBucket.
 func (f *fixture) storeEarlierRecords(editRecord func(*registry.Representative)) {
-	f.EditState(func(state *metadata.State) { state.Version5From = lastEarlierBucket + bucket })
+	f.EditState(func(state *state.State) { state.Version5From = lastEarlierBucket + bucket })
 	for start := origin; start <= lastEarlierBucket; start += bucket {
 		f.Time.Store(int64(start))
 		f.submitReport(makeReport(start, 1, 0, 1))
@@ -54,7 +54,7 @@ func TestUpgradeReadsNoHeaderOfABucketThatALimitHasMarked(t *testing.T) {
 			lastEarlierBucket.Add(-f.GetState().Settings.Window): lastEarlierBucket,
 			lastEarlierBucket + bucket:                           registry.NoWholeRecord,
 		} {
-			f.EditState(func(state *metadata.State) { state.Refusals = metadata.RefusalHistory{{From: origin, To: refusalEnd}} })
+			f.EditState(func(current *state.State) { current.Refusals = state.RefusalHistory{{From: origin, To: refusalEnd}} })
 			f.requireFirstWhole(expected)
 		}
 	})
@@ -68,9 +68,9 @@ func TestFragmentsBeforeAnUpgradeDoNotAnnounceTheirFlow(t *testing.T) {
 				record.HasExternalParent = record.Record.Bucket >= expected
 			})
 			// At format version 4, no record after a fragment is new.
-			f.EditState(func(state *metadata.State) { state.Version4From = lastEarlierBucket - bucket })
+			f.EditState(func(state *state.State) { state.Version4From = lastEarlierBucket - bucket })
 			f.requireFirstWhole(registry.NoWholeRecord)
-			f.EditState(func(state *metadata.State) { state.Version5From = state.Version4From })
+			f.EditState(func(state *state.State) { state.Version5From = state.Version4From })
 			f.requireFirstWhole(expected)
 		})
 	}

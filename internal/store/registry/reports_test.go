@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
@@ -105,7 +105,7 @@ func TestReportsResumeAfterForcedReconfiguration(t *testing.T) {
 
 		next := makeReport(origin+3*bucket, 1, 0, 1)
 		require.Equal(t, []model.Time{origin + bucket, origin + bucket}, f.submitReport(next))
-		f.EditState(func(state *metadata.State) { state.Reported = next.Range.From })
+		f.EditState(func(state *state.State) { state.Reported = next.Range.From })
 		expectedCursors := []model.Time{next.Range.To, next.Range.To}
 		require.Equal(t, expectedCursors, f.submitReport(next))
 		require.Equal(t, expectedCursors, f.submitReport(makeReport(origin+4*bucket, 1, 0, 1)))

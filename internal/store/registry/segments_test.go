@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
@@ -114,13 +114,13 @@ func TestRowsOfVersion3AndSegmentsReadAsOneStore(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
 				m := &storeModel{startFixture(t), map[registry.RecordKey]*expectedRecord{}, map[model.Fingerprint]*registry.Flow{}}
-				m.EditState(func(state *metadata.State) {
+				m.EditState(func(state *state.State) {
 					state.FormatVersion, state.Version5From = model.FormatVersion3, 2*origin
 				})
 				for start := origin; start < origin+bucketCount*bucket; start += interval {
 					if start == upgradeAt {
 						require.Zero(t, m.countRows()["x"], "an old replica cannot read segments")
-						m.EditState(func(state *metadata.State) { state.FormatVersion = model.FormatVersion5 })
+						m.EditState(func(state *state.State) { state.FormatVersion = model.FormatVersion5 })
 					}
 					m.storeRandomFlows(random, start)
 					m.mergeSegments(time.Duration(1+random.IntN(20)) * time.Millisecond)

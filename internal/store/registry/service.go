@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -20,7 +20,7 @@ type Config struct {
 	Consensus *consensus.Service
 	Transport *transport.Transport
 	// Metadata must already be valid.
-	Metadata metadata.View
+	Metadata state.View
 	// LargeReads, unless nil, is notified when a peer's read turns out to have many rows.
 	LargeReads notify.Signal
 	// ReadPool bounds the memory of peers' reads.
@@ -84,7 +84,7 @@ func handleMethod[Argument, Result any](
 func (s *Service) ListShards() []*Shard { return s.shards }
 
 // ListProgress returns the committed progress of the shards that this node leads. It does not block.
-func (s *Service) ListProgress() (progress []metadata.ShardProgress) {
+func (s *Service) ListProgress() (progress []state.ShardProgress) {
 	for _, state := range s.listLeaderStates() {
 		progress = append(progress, state.Progress)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
@@ -23,7 +23,7 @@ const (
 
 // Shard gives the workers on a shard's leader access to the local replica.
 type Shard struct {
-	view     metadata.View
+	view     state.View
 	machine  *machine
 	group    *consensus.Group
 	openedAt time.Time

@@ -3,7 +3,7 @@ package registry
 import (
 	"cmp"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -181,7 +181,7 @@ type BucketSummary struct {
 type ShardState struct {
 	FormatVersion int
 	// Progress.Cursor holds the release of stream data. See also GetSealedTo.
-	Progress metadata.ShardProgress
+	Progress state.ShardProgress
 	// LinkCursor is the window start before which links are matched against the stored groups.
 	LinkCursor model.Time
 	// LinkVersion counts the applied values of LinkUpdate.
@@ -229,7 +229,7 @@ type ShardState struct {
 	// ExportedRanges has additions after ExportCursor that the export has passed too.
 	ExportedRanges SequenceRanges `cbor:",omitempty"`
 	// ExportSkips is nil until an export has run.
-	ExportSkips *metadata.ExportSkips `cbor:",omitempty"`
+	ExportSkips *state.ExportSkips `cbor:",omitempty"`
 }
 
 // ShardSummary is a consistent view of a shard's state and buckets.

@@ -3,7 +3,7 @@ package registry
 import (
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
@@ -14,7 +14,7 @@ import (
 // whenever it becomes a container. That ends when the flow recurs or expires.
 
 // mayLackLabels reports whether stored, the shape of a trace that opened at start, needs completeShape.
-func mayLackLabels(stored *shape.Shape, start model.Time, state *metadata.State) bool {
+func mayLackLabels(stored *shape.Shape, start model.Time, state *state.State) bool {
 	if start >= state.Version5From {
 		return false
 	}
@@ -24,7 +24,7 @@ func mayLackLabels(stored *shape.Shape, start model.Time, state *metadata.State)
 }
 
 // completeShape returns the shape of header's representative as this build encodes it. That is stored for nearly all.
-func (s *Snapshot) completeShape(header *Header, stored *shape.Shape, state *metadata.State) *shape.Shape {
+func (s *Snapshot) completeShape(header *Header, stored *shape.Shape, state *state.State) *shape.Shape {
 	if !mayLackLabels(stored, header.Representative.Start, state) {
 		return stored
 	}

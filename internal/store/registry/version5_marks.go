@@ -3,7 +3,7 @@ package registry
 import (
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -41,7 +41,7 @@ func (w *Writer) MarkVersion5FirstRecords() error {
 
 // HasNovelty reports whether a record whose representative opened at start gets a Novelty. The result is final once
 // the frontier has passed start.
-func HasNovelty(state *metadata.State, start model.Time) bool {
+func HasNovelty(state *state.State, start model.Time) bool {
 	return state.AllowsFormat(model.FormatVersion6) && start >= state.Version6From
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
@@ -94,14 +95,14 @@ func (r *Recorder) Run(ctx context.Context, service *metadata.Service) (err erro
 	return err
 }
 
-// Catalog is a metadata.StreamCatalog that records each stream before its first request.
+// Catalog is a state.StreamCatalog that records each stream before its first request.
 type Catalog struct {
 	*metadata.Service
 	Recorder *Recorder
 }
 
-// OpenStream implements metadata.StreamCatalog.
-func (c Catalog) OpenStream(ctx context.Context, follower model.Process) (*metadata.Stream, error) {
+// OpenStream implements state.StreamCatalog.
+func (c Catalog) OpenStream(ctx context.Context, follower model.Process) (*state.Stream, error) {
 	stream, err := c.Service.OpenStream(ctx, follower)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/stream/epochlog"
 )
@@ -29,7 +29,7 @@ func (r *Recorder) openRetainedLogs() (*epochlog.Store, error) {
 }
 
 // deleteRetainedLogs deletes the logs that state no longer needs, and the directory with the last of them.
-func (r *Recorder) deleteRetainedLogs(state *metadata.State) (isDone bool, err error) {
+func (r *Recorder) deleteRetainedLogs(state *state.State) (isDone bool, err error) {
 	store, err := r.openRetainedLogs()
 	if store == nil {
 		return err == nil, err
@@ -56,7 +56,7 @@ func (r *Recorder) deleteRetainedLogs(state *metadata.State) (isDone bool, err e
 }
 
 // ExpireRetainedLogs calls deleteRetainedLogs until it is done, and then waits until ctx ends.
-func (r *Recorder) ExpireRetainedLogs(ctx context.Context, view metadata.View) error {
+func (r *Recorder) ExpireRetainedLogs(ctx context.Context, view state.View) error {
 	for host.Sleep(ctx, retainedCheckInterval) == nil {
 		isDone, err := r.deleteRetainedLogs(view.GetState())
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -31,7 +32,7 @@ func openRetainingRecorder(t *testing.T) (*Recorder, vfs.FS) {
 func TestRetainedLogsAreCollectedAfterAnUpgrade(t *testing.T) {
 	recorder, disk := openRetainingRecorder(t)
 	exclusion := &metadata.Exclusion{Streams: []model.StreamID{1}, FirstEpoch: 8}
-	hasOrphans, err := recorder.CollectLogs(metadata.Incarnation{State: &metadata.State{}}, exclusion)
+	hasOrphans, err := recorder.CollectLogs(metadata.Incarnation{State: &state.State{}}, exclusion)
 	require.NoError(t, err)
 	require.True(t, hasOrphans)
 	names, err := disk.List("/orphans")
@@ -41,9 +42,9 @@ func TestRetainedLogsAreCollectedAfterAnUpgrade(t *testing.T) {
 
 func TestRetainedLogsAreKeptAsLongAsByFormatVersion5(t *testing.T) {
 	recorder, disk := openRetainingRecorder(t)
-	state := &metadata.State{
+	state := &state.State{
 		Settings: model.Settings{EpochLength: time.Second}, Limits: model.Limits{Retention: time.Minute},
-		Members: map[model.NodeID]*metadata.Member{"a": {IsDown: true}}, Time: model.Time(0).Add(time.Minute),
+		Members: map[model.NodeID]*state.Member{"a": {IsDown: true}}, Time: model.Time(0).Add(time.Minute),
 	}
 	listRemainingFiles := func() []string {
 		isDone, err := recorder.deleteRetainedLogs(state)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -20,7 +20,7 @@ const checkpointSampleInterval = 4
 
 // checkCheckpoint fails if newer has given up the checkpoint of older, of which one copy always survives, or has
 // registered one that two machines have not synced.
-func (c *cluster) checkCheckpoint(older, newer *metadata.State) error {
+func (c *cluster) checkCheckpoint(older, newer *state.State) error {
 	if newer.CheckpointTime < older.CheckpointTime &&
 		newer.Settings.GetEpoch(older.CheckpointTime) >= newer.GetIndexWatermark() {
 		return fmt.Errorf("the checkpoint at %s was discarded while takeovers needed it", older.CheckpointTime)
@@ -44,7 +44,7 @@ func (c *cluster) checkCheckpoint(older, newer *metadata.State) error {
 	return nil
 }
 
-func (s *server) hasSyncedSegments(partition model.Partition, required metadata.CheckpointVersion) bool {
+func (s *server) hasSyncedSegments(partition model.Partition, required state.CheckpointVersion) bool {
 	logger := slog.New(slog.DiscardHandler)
 	peers := transport.New(s.cluster.clientNetwork, logger)
 	defer peers.Close()

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
@@ -28,7 +28,7 @@ func (s *server) listStreamFiles() []simhost.File {
 }
 
 // getView returns nil unless a node runs and has joined the cluster.
-func (s *server) getView() metadata.View {
+func (s *server) getView() state.View {
 	if s.process == nil {
 		return nil
 	}
@@ -37,7 +37,7 @@ func (s *server) getView() metadata.View {
 
 // watchInvariants compares every node's metadata with the newest state that any node has had.
 func (c *cluster) watchInvariants() {
-	newest := &metadata.State{}
+	newest := &state.State{}
 	for range time.Tick(invariantCheckInterval) {
 		for _, s := range c.servers {
 			if s.hasDamagedFile() {
@@ -66,7 +66,7 @@ func (c *cluster) watchInvariants() {
 }
 
 // checkSuccession fails if no history of the metadata leads from older to newer.
-func checkSuccession(older, newer *metadata.State) error {
+func checkSuccession(older, newer *state.State) error {
 	switch {
 	case older.ClusterID != 0 && older.ClusterID != newer.ClusterID:
 		return errors.New("a second cluster was created")
@@ -81,7 +81,7 @@ func checkSuccession(older, newer *metadata.State) error {
 		if previous == nil || !previous.IsSealed {
 			continue
 		}
-		isExempt := func(extent metadata.Extent) bool {
+		isExempt := func(extent state.Extent) bool {
 			start := newer.Settings.GetEpochStart(extent.Epoch)
 			// Only one disk loses data at a time, so only a tail, which no assembler has read, can shrink.
 			return extent.Epoch < newer.GetIndexWatermark() || previous.IsTailEpoch(extent.Epoch) &&

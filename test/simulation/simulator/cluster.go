@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/node"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -195,7 +195,7 @@ func (s *server) isCausedByFault(exited *process, err error) bool {
 	isDiskError := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, errPebblePanic)
 	hadDamage := s.hasDamagedFile() || s.lastDamageTime.After(exited.startTime)
 	return exited.mayFail && isDiskError || hadDamage && pebble.IsCorruptionError(err) ||
-		s.isRetired && errors.Is(err, metadata.ErrRemoved)
+		s.isRetired && errors.Is(err, state.ErrRemoved)
 }
 
 var errPebblePanic = errors.New("panic in pebble")

@@ -11,7 +11,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -31,7 +31,7 @@ const (
 	ReplicaCount              = 3
 )
 
-// Cluster has ReplicaCount nodes that hold every shard, and one more for Client. It implements metadata.View.
+// Cluster has ReplicaCount nodes that hold every shard, and one more for Client. It implements state.View.
 type Cluster struct {
 	*consensustest.Cluster
 	Client *registry.Client
@@ -41,7 +41,7 @@ type Cluster struct {
 	// Time is the cluster time.
 	Time  atomic.Int64
 	t     testing.TB
-	state atomic.Pointer[metadata.State]
+	state atomic.Pointer[state.State]
 }
 
 // Group is a record with its whole lists.
@@ -56,7 +56,7 @@ type Group struct {
 func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Instance, *registry.Service)) {
 	c.t = t
 	c.Time.Store(int64(Origin))
-	c.state.Store(&metadata.State{
+	c.state.Store(&state.State{
 		FormatVersion: model.LatestFormatVersion,
 		Settings: model.Settings{
 			Window: Window.Sub(0), Bucket: Bucket.Sub(0), Lookback: Lookback.Sub(0), ReportInterval: Interval.Sub(0),
@@ -64,14 +64,14 @@ func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Ins
 		},
 		Identity: model.IdentityHistory{{}},
 		Limits:   model.Limits{Retention: time.Hour, MaxGroupTraces: 100_000, MaxBucketLinkedTraces: 2_000_000},
-		Members:  map[model.NodeID]*metadata.Member{}, Shards: make([]metadata.Group, ShardCount), Cursor: Origin,
+		Members:  map[model.NodeID]*state.Member{}, Shards: make([]state.Group, ShardCount), Cursor: Origin,
 		Frontier: math.MaxInt32,
 	})
-	peers, state := consensustest.ListPeers(0, 1, 2), c.GetState()
+	peers, current := consensustest.ListPeers(0, 1, 2), c.GetState()
 	for _, peer := range peers {
-		state.Members[peer.Node] = &metadata.Member{Address: peer.Address}
-		for shard := range state.Shards {
-			state.Shards[shard].Desired = append(state.Shards[shard].Desired, peer.Node)
+		current.Members[peer.Node] = &state.Member{Address: peer.Address}
+		for shard := range current.Shards {
+			current.Shards[shard].Desired = append(current.Shards[shard].Desired, peer.Node)
 		}
 	}
 	c.LargeReads, c.ReadPool = notify.NewSignal(), readbudget.NewPool(32<<20)
@@ -88,17 +88,17 @@ func (c *Cluster) Start(t testing.TB, seed uint64, setup func(*consensustest.Ins
 	c.Client = registry.NewClient(c.Nodes[ReplicaCount].GetInstance().Transport, c)
 }
 
-// GetState implements metadata.View.
-func (c *Cluster) GetState() *metadata.State { return c.state.Load() }
+// GetState implements state.View.
+func (c *Cluster) GetState() *state.State { return c.state.Load() }
 
-// WatchState implements metadata.View. Its channel is never closed.
-func (c *Cluster) WatchState() (*metadata.State, <-chan struct{}) { return c.GetState(), nil }
+// WatchState implements state.View. Its channel is never closed.
+func (c *Cluster) WatchState() (*state.State, <-chan struct{}) { return c.GetState(), nil }
 
-// GetTime implements metadata.View.
+// GetTime implements state.View.
 func (c *Cluster) GetTime() model.Time { return model.Time(c.Time.Load()) }
 
 // EditState replaces the metadata with a copy that edit has changed.
-func (c *Cluster) EditState(edit func(*metadata.State)) {
+func (c *Cluster) EditState(edit func(*state.State)) {
 	state := *c.GetState()
 	edit(&state)
 	c.state.Store(&state)

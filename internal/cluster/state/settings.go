@@ -1,10 +1,11 @@
-package metadata
+package state
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"flowdedup/internal/platform/model"
@@ -27,23 +28,42 @@ const (
 	takeoverNodeCount         = 16
 	maxTakeoverPartitionCount = 1024
 
-	// largeClusterSize is the node count from which epochs keep their full length and the metadata
+	// LargeClusterSize is the node count from which epochs keep their full length and the metadata
 	// group's nodes hold no partitions or shards.
-	largeClusterSize = 48
+	LargeClusterSize = 48
 )
 
-// resolveSettings fills the zero fields of specified with the defaults for a cluster of nodeCount
+// NewConfiguration returns the configuration of a new cluster of nodeCount nodes. The zero fields of settings and
+// limits, and a nil rules.TagKeys, take their defaults.
+func NewConfiguration(
+	settings model.Settings, limits model.Limits, rules *model.IdentityRules, nodeCount int,
+) (Configuration, error) {
+	settings, err := ResolveSettings(settings, nodeCount)
+	if err != nil {
+		return Configuration{}, err
+	}
+	if rules.TagKeys == nil {
+		rules.TagKeys = model.GetDefaultTagKeys()
+	}
+	limits, err = MergeLimits(GetDefaultLimits(), limits)
+	return Configuration{
+		ClusterID: rand.Uint64() | 1, Settings: settings, Limits: limits,
+		Identity: model.IdentityHistory{rules}, ExpectedNodeCount: nodeCount, FormatVersion: model.LatestFormatVersion,
+	}, err
+}
+
+// ResolveSettings fills the zero fields of specified with the defaults for a cluster of nodeCount
 // nodes, and validates the result.
-func resolveSettings(specified model.Settings, nodeCount int) (model.Settings, error) {
+func ResolveSettings(specified model.Settings, nodeCount int) (model.Settings, error) {
 	settings := specified
 	settings.Window = cmp.Or(settings.Window, defaultWindow)
 	settings.Bucket = cmp.Or(settings.Bucket, defaultBucket)
 	settings.Lookback = cmp.Or(settings.Lookback, defaultLookback)
 
 	epochLength, reportInterval := model.MaxEpochLength, defaultReportInterval
-	if nodeCount < largeClusterSize {
+	if nodeCount < LargeClusterSize {
 		reportInterval = min(settings.Window/2, settings.Bucket/5).Truncate(time.Second)
-		reportInterval = clamp(reportInterval, time.Second, defaultReportInterval)
+		reportInterval = Clamp(reportInterval, time.Second, defaultReportInterval)
 		if reportInterval < 4*time.Second {
 			epochLength = 250 * time.Millisecond
 		}
@@ -52,10 +72,10 @@ func resolveSettings(specified model.Settings, nodeCount int) (model.Settings, e
 	settings.ReportInterval = cmp.Or(settings.ReportInterval, reportInterval)
 
 	roundedNodeCount := 1 << bits.Len(uint(max(nodeCount, 1)-1))
-	minPartitionCount := clamp(takeoverNodeCount*roundedNodeCount, defaultPartitionCount, maxTakeoverPartitionCount)
+	minPartitionCount := Clamp(takeoverNodeCount*roundedNodeCount, defaultPartitionCount, maxTakeoverPartitionCount)
 	settings.PartitionCount = cmp.Or(settings.PartitionCount,
-		clamp(2*roundedNodeCount, minPartitionCount, maxPartitionCount))
-	settings.ShardCount = cmp.Or(settings.ShardCount, clamp(roundedNodeCount/16, defaultShardCount, maxShardCount))
+		Clamp(2*roundedNodeCount, minPartitionCount, maxPartitionCount))
+	settings.ShardCount = cmp.Or(settings.ShardCount, Clamp(roundedNodeCount/16, defaultShardCount, maxShardCount))
 
 	return settings, errors.Join(
 		checkDuration("window", settings.Window, 100*time.Millisecond, time.Hour),
@@ -68,8 +88,8 @@ func resolveSettings(specified model.Settings, nodeCount int) (model.Settings, e
 	)
 }
 
-// checkSettingsMatch returns an error for each specified value that differs from the cluster's.
-func checkSettingsMatch(specified, cluster model.Settings) error {
+// CheckSettingsMatch returns an error for each specified value that differs from the cluster's.
+func CheckSettingsMatch(specified, cluster model.Settings) error {
 	return errors.Join(
 		checkMatch("window", specified.Window, cluster.Window),
 		checkMatch("bucket", specified.Bucket, cluster.Bucket),
@@ -81,12 +101,13 @@ func checkSettingsMatch(specified, cluster model.Settings) error {
 	)
 }
 
-func getDefaultLimits() model.Limits {
+// GetDefaultLimits returns the limits of a cluster that is created without options.
+func GetDefaultLimits() model.Limits {
 	return model.Limits{Retention: 7 * 24 * time.Hour, MaxGroupTraces: 100_000, MaxBucketLinkedTraces: 2_000_000}
 }
 
-// mergeLimits replaces the fields of current that are not zero in change, and validates the result.
-func mergeLimits(current, change model.Limits) (model.Limits, error) {
+// MergeLimits replaces the fields of current that are not zero in change, and validates the result.
+func MergeLimits(current, change model.Limits) (model.Limits, error) {
 	limits := model.Limits{
 		Retention:             cmp.Or(change.Retention, current.Retention),
 		MaxGroupTraces:        cmp.Or(change.MaxGroupTraces, current.MaxGroupTraces),
@@ -121,6 +142,7 @@ func checkRange[Value cmp.Ordered](name string, value, lowest, highest Value) er
 	return nil
 }
 
-func clamp[Value cmp.Ordered](value, lowest, highest Value) Value {
+// Clamp returns the value in [lowest, highest] that is nearest to value.
+func Clamp[Value cmp.Ordered](value, lowest, highest Value) Value {
 	return max(lowest, min(value, highest))
 }

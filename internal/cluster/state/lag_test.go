@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ import (
 func TestExcessLagExcludesTheNormalLag(t *testing.T) {
 	settings := model.Settings{Window: time.Minute, ReportInterval: 5 * time.Second, EpochLength: time.Second}
 	state := &State{Settings: settings}
-	state.Time = state.CompleteCursor.Add(state.Settings.Window + getNormalLag(state))
+	state.Time = state.CompleteCursor.Add(state.Settings.Window + GetNormalLag(state))
 	require.Zero(t, state.GetExcessLag())
 	state.Time = state.Time.Add(time.Second)
 	require.Equal(t, time.Second, state.GetExcessLag())

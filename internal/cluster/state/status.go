@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"time"
@@ -7,6 +7,30 @@ import (
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
+
+// Add returns the sum of c and other.
+func (c Counters) Add(other Counters) Counters {
+	return Counters{c.SpansAccepted + other.SpansAccepted, c.RequestsRefused + other.RequestsRefused}
+}
+
+const (
+	// SlowDiskLatency is the NodeStatus.WriteLatency above which a disk may count as slow. It must also
+	// exceed slowDiskFactor times the median, because overload slows the disks of all nodes.
+	SlowDiskLatency = 300 * time.Millisecond
+	// SuspectDiskLatency replaces SlowDiskLatency, also for NodeStatus.ReadLatency and NodeStatus.StoreLatency, once
+	// decisions or sealing lag.
+	SuspectDiskLatency = 100 * time.Millisecond
+)
+
+// Stage is the part of the pipeline that is furthest behind.
+type Stage struct {
+	// Name is a noun phrase, such as "assembly of partition 3".
+	Name string
+	// Node does the work. It is empty if no node does.
+	Node model.NodeID
+	// StallDuration is the time for which the stage has made no progress, or zero below a stall timeout.
+	StallDuration time.Duration `cbor:",omitempty"`
+}
 
 // NodeStatus is the progress and load that a node reports in each heartbeat.
 type NodeStatus struct {

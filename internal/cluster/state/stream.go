@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"context"
@@ -81,4 +81,23 @@ type StreamCatalog interface {
 	// TruncateExtent shrinks an epoch of a sealed stream to extent.Size, which may be zero, and adds it to
 	// State.Losses.
 	TruncateExtent(ctx context.Context, id model.StreamID, extent Extent) error
+}
+
+// IsAfter reports whether e ends later in its stream than other.
+func (e Extent) IsAfter(other Extent) bool {
+	return e.Epoch > other.Epoch || e.Epoch == other.Epoch && e.Size > other.Size
+}
+
+// Tail is the last epochs of a sealed stream, which may hold unacknowledged requests that only one disk
+// has. No assembler reads them until two nodes have synced them. Otherwise the loss of that disk would
+// invalidate decisions about traces whose other spans were acknowledged. A Tail is immutable.
+type Tail struct {
+	FirstEpoch model.Epoch
+	// Holder is the node whose current process has synced the tail, or is empty.
+	Holder model.NodeID
+}
+
+// IsTailEpoch reports whether epoch is in or after s.Tail.
+func (s *Stream) IsTailEpoch(epoch model.Epoch) bool {
+	return s.Tail != nil && epoch >= s.Tail.FirstEpoch
 }

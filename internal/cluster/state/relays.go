@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"maps"
@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// relayClusterSize is the member count from which relays save more calls than they add.
-	relayClusterSize = 128
+	// RelayClusterSize is the member count from which relays save more calls than they add.
+	RelayClusterSize = 128
 	// relayFanOut is the highest number of partition bands, and the highest mean size of a writer group.
 	relayFanOut = 32
-	// relayChoiceCount is the number of relays that a reader asks for a cell before it asks the holders.
-	relayChoiceCount = 2
+	// RelayChoiceCount is the number of relays that a reader asks for a cell before it asks the holders.
+	RelayChoiceCount = 2
 	// maxRelayDraws ends the search for relays when few members are eligible.
 	maxRelayDraws = 16
 	// Readers of one phase report at the same time, so that a shard commits their reports together.
@@ -41,12 +41,12 @@ type RelayCell struct {
 
 // NewRelayGrid returns the grid for state, or nil if the cluster is too small to need relays.
 func NewRelayGrid(state *State) *RelayGrid {
-	if len(state.Members) < relayClusterSize {
+	if len(state.Members) < RelayClusterSize {
 		return nil
 	}
 	// With a power of two, few changes of the member count change the cells.
 	groupCount := 1 << bits.Len(uint((len(state.Members)-1)/relayFanOut))
-	bandCount := clamp(2*groupCount, relayFanOut/2, relayFanOut)
+	bandCount := Clamp(2*groupCount, relayFanOut/2, relayFanOut)
 	bandSize := (state.Settings.PartitionCount + bandCount - 1) / bandCount
 	return &RelayGrid{state, groupCount, bandSize, slices.Sorted(maps.Keys(state.Members))}
 }
@@ -64,15 +64,15 @@ func (g *RelayGrid) ListCells(partition model.Partition) []RelayCell {
 	return cells
 }
 
-// ListRelays returns up to relayChoiceCount nodes that relay cell, most preferred first. The first choices are evenly
+// ListRelays returns up to RelayChoiceCount nodes that relay cell, most preferred first. The first choices are evenly
 // spaced among all members, so a failure changes only the failed node's cells.
 func (g *RelayGrid) ListRelays(cell RelayCell) (relays []model.NodeID) {
 	memberCount, partitionCount := uint64(len(g.members)), uint64(g.state.Settings.PartitionCount)
 	position := (cell.Group*partitionCount + uint64(cell.From)) * memberCount / (cell.GroupCount * partitionCount)
-	for draw := 0; draw < maxRelayDraws && len(relays) < relayChoiceCount; draw++ {
+	for draw := 0; draw < maxRelayDraws && len(relays) < RelayChoiceCount; draw++ {
 		node := g.members[position%memberCount]
 		leadsShard := slices.ContainsFunc(g.state.Shards, func(group Group) bool { return group.Leader == node })
-		if g.state.isWorker(g.state.Members[node]) && !leadsShard && !slices.Contains(relays, node) {
+		if g.state.IsWorker(g.state.Members[node]) && !leadsShard && !slices.Contains(relays, node) {
 			relays = append(relays, node)
 		}
 		position = model.MixBits(position + 1)
@@ -86,7 +86,7 @@ func (s *State) GetRelayReadTime(cell RelayCell, last model.Epoch, reader model.
 	quarter := uint64(s.GetFrontierStep()) * uint64(s.Settings.EpochLength) / 4
 	phase := xxh3.HashString(string(reader)) % readerPhaseCount
 	delay := quarter*cell.Group/cell.GroupCount + quarter*phase/readerPhaseCount
-	return s.Settings.GetEpochStart(last + frontierDelay).Add(time.Duration(delay))
+	return s.Settings.GetEpochStart(last + FrontierDelay).Add(time.Duration(delay))
 }
 
 // HasStream reports whether the writer of stream is in the cell's group.

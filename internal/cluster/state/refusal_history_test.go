@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"math/rand/v2"
@@ -18,7 +18,7 @@ func TestMayBePartialIsTrueExactlyWithinAWindowOfARefusal(t *testing.T) {
 	var refusals []model.Time
 	for range 60 {
 		refusal := model.Time(random.IntN(timeLimit))
-		next := state.Refusals.addRange(model.TimeRange{From: refusal, To: refusal + 1}, state.Settings.Window)
+		next := state.Refusals.AddRange(model.TimeRange{From: refusal, To: refusal + 1}, state.Settings.Window)
 		require.Equal(t, next, diffRefusals(state.Refusals, next).applyTo(state.Refusals))
 		state.Refusals, refusals = next, append(refusals, refusal)
 		for start := range model.Time(timeLimit) {
@@ -36,10 +36,10 @@ func TestFullRefusalHistoryForgetsNoRefusal(t *testing.T) {
 	var history RefusalHistory
 	getRange := func(index model.Time) model.TimeRange { return model.TimeRange{From: 9 * index, To: 9*index + 1} }
 	for index := range model.Time(2 * maxRefusalRanges) {
-		history = history.addRange(getRange(index), time.Millisecond)
+		history = history.AddRange(getRange(index), time.Millisecond)
 	}
 	require.Len(t, history, maxRefusalRanges)
 	for index := range model.Time(2 * maxRefusalRanges) {
-		require.True(t, history.coversRange(getRange(index)))
+		require.True(t, history.CoversRange(getRange(index)))
 	}
 }

@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"math"
@@ -10,11 +10,11 @@ import (
 // Two histories can diverge only where one of them gets a new leader. Each leader therefore adds a term with a random
 // ID to the state, and the last term that two states share bounds their common history.
 
-// maxTermCount bounds State.Terms.
-const maxTermCount = 64
+// MaxTermCount bounds State.Terms.
+const MaxTermCount = 64
 
-// noDivergence is the LastStreamID of findCommonEnd if no term shows a divergence.
-const noDivergence = math.MaxUint32
+// NoDivergence is the LastStreamID of FindCommonEnd if no term shows a divergence.
+const NoDivergence = math.MaxUint32
 
 // Term describes the state from which a leader or a forced recovery has continued.
 type Term struct {
@@ -25,20 +25,20 @@ type Term struct {
 	IsRecovery   bool
 }
 
-// startTerm makes id the last of s.Terms. s must be a clone.
-func (s *State) startTerm(id uint64, isRecovery bool) {
+// StartTerm makes id the last of s.Terms. s must be a clone.
+func (s *State) StartTerm(id uint64, isRecovery bool) {
 	if len(s.Terms) > 0 && s.Terms[len(s.Terms)-1].ID == id {
 		return
 	}
 	term := Term{ID: id, Time: s.Time, Cursor: s.Cursor, LastStreamID: s.LastStreamID, IsRecovery: isRecovery}
 	s.Terms = append(slices.Clip(s.Terms), term)
-	s.Terms = s.Terms[max(0, len(s.Terms)-maxTermCount):]
+	s.Terms = s.Terms[max(0, len(s.Terms)-MaxTermCount):]
 }
 
-// findCommonEnd returns the first term of own or cluster that the other lacks. Both histories have the streams up to
+// FindCommonEnd returns the first term of own or cluster that the other lacks. Both histories have the streams up to
 // its LastStreamID.
-func findCommonEnd(own, cluster []Term) Term {
-	end := Term{LastStreamID: noDivergence}
+func FindCommonEnd(own, cluster []Term) Term {
+	end := Term{LastStreamID: NoDivergence}
 	for ownIndex, term := range slices.Backward(own) {
 		clusterIndex := slices.Index(cluster, term)
 		if clusterIndex < 0 {
@@ -57,7 +57,7 @@ func findCommonEnd(own, cluster []Term) Term {
 	switch {
 	case index < 0:
 		return end
-	case index == 0 && len(own) == maxTermCount:
+	case index == 0 && len(own) == MaxTermCount:
 		return Term{}
 	default:
 		return own[index]

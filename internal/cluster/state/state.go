@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"cmp"
@@ -152,8 +152,8 @@ type Replica struct {
 	StoreID uint64
 }
 
-// listGroupAddresses returns the peer addresses of the nodes that may lead group, most likely first.
-func (s *State) listGroupAddresses(group *Group) []string {
+// ListGroupAddresses returns the peer addresses of the nodes that may lead group, most likely first.
+func (s *State) ListGroupAddresses(group *Group) []string {
 	var live, down []string
 	for _, node := range slices.Concat([]model.NodeID{group.Leader}, group.Voters, group.Desired) {
 		member := s.Members[node]
@@ -170,7 +170,7 @@ func (s *State) listGroupAddresses(group *Group) []string {
 
 // ListShardAddresses returns the peer addresses of the nodes that may lead shard, most likely first.
 func (s *State) ListShardAddresses(shard model.Shard) []string {
-	return s.listGroupAddresses(&s.Shards[shard])
+	return s.ListGroupAddresses(&s.Shards[shard])
 }
 
 // GetAddress returns the peer address of node, or "" if node is not a member.
@@ -209,10 +209,10 @@ func (s *State) GetIndexWatermark() model.Epoch {
 	return s.Settings.GetEpoch(s.Cursor.Add(-2 * (s.Settings.Window + s.Settings.Lookback)))
 }
 
-// getReplayWatermark returns the oldest epoch that a takeover without a checkpoint reads, to classify every span on
+// GetReplayWatermark returns the oldest epoch that a takeover without a checkpoint reads, to classify every span on
 // which a lookup can depend. A recoverable trace opened up to a lookback before Cursor, and its link can mean a window
 // that is another lookback older.
-func (s *State) getReplayWatermark() model.Epoch {
+func (s *State) GetReplayWatermark() model.Epoch {
 	gap := s.Settings.Window + s.Settings.Lookback
 	return s.Settings.GetEpoch(s.Cursor.Add(-max(gap, 2*s.Settings.Lookback) - gap))
 }
@@ -220,31 +220,32 @@ func (s *State) getReplayWatermark() model.Epoch {
 // AdvanceIndexWatermark releases the indexes that neither a takeover nor a fetch needs. It gives up a checkpoint that
 // is so old that a replay needs fewer indexes. s must not be published yet.
 func (s *State) AdvanceIndexWatermark() {
-	replayed, checkpoint := s.getReplayWatermark(), s.Settings.GetEpoch(s.CheckpointTime)
+	replayed, checkpoint := s.GetReplayWatermark(), s.Settings.GetEpoch(s.CheckpointTime)
 	s.IndexWatermark = max(s.GetIndexWatermark(), replayed, min(checkpoint, s.GetBodyWatermark()))
 	if s.CheckpointTime != 0 && checkpoint < replayed {
 		s.clearCheckpoints()
 	}
 }
 
-// groupSize is the number of replicas of a Raft group, and the minimum size of a cluster.
-const groupSize = 3
+// GroupSize is the number of replicas of a Raft group, and the minimum size of a cluster.
+const GroupSize = 3
 
-// isActive reports whether m exists and may be given work.
-func (m *Member) isActive() bool { return m.isLive() && !m.IsDraining }
+// IsActive reports whether m exists and may be given work.
+func (m *Member) IsActive() bool { return m.IsLive() && !m.IsDraining }
 
-// isLive reports whether m exists and is not down.
-func (m *Member) isLive() bool { return m != nil && !m.IsDown }
+// IsLive reports whether m exists and is not down.
+func (m *Member) IsLive() bool { return m != nil && !m.IsDown }
 
-func (m *Member) getReplica() Replica {
+// GetReplica returns the data directory of m's process.
+func (m *Member) GetReplica() Replica {
 	return Replica{Node: m.Process.Node, StoreID: m.Process.StoreID}
 }
 
 // IsLive reports whether node is a member that is not down.
-func (s *State) IsLive(node model.NodeID) bool { return s.Members[node].isLive() }
+func (s *State) IsLive(node model.NodeID) bool { return s.Members[node].IsLive() }
 
 // HasDownMember reports whether any member is down.
-func (s *State) HasDownMember() bool { return s.countDownMembers() > 0 }
+func (s *State) HasDownMember() bool { return s.CountDownMembers() > 0 }
 
 // IsMoving reports whether partition has a successor, which includes an owner that has failed.
 func (s *State) IsMoving(partition model.Partition) bool {
@@ -257,15 +258,15 @@ func (s *State) IsRegistered(process model.Process) bool {
 	return member != nil && member.Process == process
 }
 
-// listMembers returns the members in ascending order of node ID.
-func (s *State) listMembers() []*Member {
+// ListMembers returns the members in ascending order of node ID.
+func (s *State) ListMembers() []*Member {
 	return slices.SortedFunc(maps.Values(s.Members), func(a, b *Member) int {
 		return cmp.Compare(a.Process.Node, b.Process.Node)
 	})
 }
 
-// iterateGroups yields the metadata group and then each shard's group.
-func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
+// IterateGroups yields the metadata group and then each shard's group.
+func (s *State) IterateGroups(yield func(consensus.GroupID, *Group) bool) {
 	if !yield(consensus.MetadataGroup, &s.MetadataGroup) {
 		return
 	}
@@ -276,9 +277,9 @@ func (s *State) iterateGroups(yield func(consensus.GroupID, *Group) bool) {
 	}
 }
 
-// clone returns a copy whose fields, map entries, Partitions, Checkpoints and Shards may be assigned.
+// Clone returns a copy whose fields, map entries, Partitions, Checkpoints and Shards may be assigned.
 // Whatever those reference is still shared with s.
-func (s *State) clone() *State {
+func (s *State) Clone() *State {
 	next := *s
 	next.Members, next.Streams = cloneMap(s.Members), cloneMap(s.Streams)
 	next.ServiceLimits, next.Commands = cloneMap(s.ServiceLimits), cloneMap(s.Commands)
@@ -295,15 +296,15 @@ func cloneMap[Key comparable, Value any](source map[Key]Value) map[Key]Value {
 	return maps.Clone(source)
 }
 
-// editMember replaces a member of a cloned state with a copy, which it returns.
-func (s *State) editMember(node model.NodeID) *Member {
+// EditMember replaces a member of a cloned state with a copy, which it returns.
+func (s *State) EditMember(node model.NodeID) *Member {
 	member := *s.Members[node]
 	s.Members[node] = &member
 	return &member
 }
 
-// editStream replaces a stream of a cloned state with a copy whose Copies may be modified.
-func (s *State) editStream(id model.StreamID) *Stream {
+// EditStream replaces a stream of a cloned state with a copy whose Copies may be modified.
+func (s *State) EditStream(id model.StreamID) *Stream {
 	stream := *s.Streams[id]
 	stream.Copies = slices.Clone(stream.Copies)
 	s.Streams[id] = &stream

@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import "flowdedup/internal/platform/model"
 

@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import "flowdedup/internal/platform/model"
 
@@ -19,7 +19,7 @@ func decodeVersionByte(encoded byte) model.FormatVersion {
 	return model.FormatVersion(encoded)
 }
 
-// resolveFormat returns the meaning of a format version field, which a build of version 3 omits.
-func resolveFormat(field model.FormatVersion) model.FormatVersion {
+// ResolveFormat returns the meaning of a format version field, which a build of version 3 omits.
+func ResolveFormat(field model.FormatVersion) model.FormatVersion {
 	return max(field, model.FormatVersion3)
 }

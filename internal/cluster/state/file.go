@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"bytes"
@@ -19,14 +19,15 @@ const (
 	checksumSize   = 8
 )
 
-// encodeFile encodes value, a struct with fewer than 23 fields, whose number is then part of the map's first byte.
-func encodeFile(version model.FormatVersion, value any) []byte {
+// EncodeFile encodes value, a struct with fewer than 23 fields, whose number is then part of the map's first byte.
+func EncodeFile(version model.FormatVersion, value any) []byte {
 	encoded := append(codec.Encode(value), checksumPrefix...)
 	encoded[0]++
 	return compressVersioned(version, binary.BigEndian.AppendUint64(encoded, xxh3.Hash(encoded)))
 }
 
-func decodeFile(data []byte, destination any) error {
+// DecodeFile reverses EncodeFile, and verifies the checksum if data has one.
+func DecodeFile(data []byte, destination any) error {
 	encoded, err := decompressVersioned(data)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package metadata
+package state
 
 import (
 	"cmp"
@@ -8,9 +8,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// delta is the difference between two versions of the state. With a BaseVersion of zero it is a
+// Delta is the difference between two versions of the state. With a BaseVersion of zero it is a
 // snapshot, which replaces any older version.
-type delta struct {
+type Delta struct {
 	BaseVersion    uint64
 	Version        uint64
 	Time           model.Time
@@ -26,7 +26,7 @@ type delta struct {
 	MaxSpanRate float64 `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
-	Configuration  *configuration             `cbor:",omitempty"`
+	Configuration  *Configuration             `cbor:",omitempty"`
 	MetadataGroup  *Group                     `cbor:",omitempty"`
 	Members        map[model.NodeID]*Member   `cbor:",omitempty"`
 	Streams        map[model.StreamID]*Stream `cbor:",omitempty"`
@@ -44,8 +44,8 @@ type delta struct {
 	StreamUpdates map[model.StreamID]Stream `cbor:",omitempty"`
 }
 
-// configuration holds the fields of State that rarely change.
-type configuration struct {
+// Configuration holds the fields of State that rarely change.
+type Configuration struct {
 	ClusterID         uint64
 	Settings          model.Settings
 	Limits            model.Limits
@@ -61,19 +61,21 @@ type configuration struct {
 	ColdStartTime     model.Time `cbor:",omitempty"`
 }
 
-func (s *State) getConfiguration() configuration {
-	return configuration{
+// GetConfiguration returns the fields of s that rarely change.
+func (s *State) GetConfiguration() Configuration {
+	return Configuration{
 		s.ClusterID, s.Settings, s.Limits, s.Identity, s.ExpectedNodeCount, s.Removed, s.Losses, s.FormatVersion,
 		s.Version4From, s.Version5From, s.Version6From, s.Terms, s.ColdStartTime,
 	}
 }
 
-func (s *State) setConfiguration(c configuration) {
+// SetConfiguration copies c to a cloned state, and allocates the partitions and shards of an empty one.
+func (s *State) SetConfiguration(c Configuration) {
 	s.ClusterID, s.Settings, s.Limits, s.Identity = c.ClusterID, c.Settings, c.Limits, c.Identity
 	s.ExpectedNodeCount, s.Removed, s.Losses, s.Terms = c.ExpectedNodeCount, c.Removed, c.Losses, c.Terms
 	s.ColdStartTime = c.ColdStartTime
 	s.Version6From = c.Version6From
-	s.FormatVersion, s.Version4From, s.Version5From = resolveFormat(c.FormatVersion), c.Version4From, c.Version5From
+	s.FormatVersion, s.Version4From, s.Version5From = ResolveFormat(c.FormatVersion), c.Version4From, c.Version5From
 	if s.Partitions == nil {
 		s.Partitions = make([]Assignment, c.Settings.PartitionCount)
 		s.Checkpoints = make([]CheckpointCopies, c.Settings.PartitionCount)
@@ -81,36 +83,37 @@ func (s *State) setConfiguration(c configuration) {
 	}
 }
 
-// encodeSnapshot returns the delta that builds state from nothing.
-func encodeSnapshot(state *State) []byte { return encodeDelta(&State{}, state) }
+// EncodeSnapshot returns the delta that builds state from nothing.
+func EncodeSnapshot(state *State) []byte { return EncodeDelta(&State{}, state) }
 
-// encodeDelta returns the delta that turns base into next.
-func encodeDelta(base, next *State) []byte {
-	return encodeVersioned(next.FormatVersion, newDelta(base, next))
+// EncodeDelta returns the delta that turns base into next.
+func EncodeDelta(base, next *State) []byte {
+	return EncodeVersioned(next.FormatVersion, NewDelta(base, next))
 }
 
-func newDelta(base, next *State) *delta {
-	change := &delta{
+// NewDelta returns the difference between base and next.
+func NewDelta(base, next *State) *Delta {
+	change := &Delta{
 		BaseVersion: base.Version, Version: next.Version, Time: next.Time, Frontier: next.Frontier,
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
 		MaxSpanRate:    next.MaxSpanRate,
 		CheckpointTime: next.CheckpointTime,
 
-		Configuration:  diffValues(base.getConfiguration(), next.getConfiguration()),
+		Configuration:  diffValues(base.GetConfiguration(), next.GetConfiguration()),
 		MetadataGroup:  diffValues(base.MetadataGroup, next.MetadataGroup),
-		Members:        diffMaps(base.Members, next.Members),
-		Streams:        diffMaps(base.Streams, next.Streams),
+		Members:        DiffMaps(base.Members, next.Members),
+		Streams:        DiffMaps(base.Streams, next.Streams),
 		Partitions:     diffSlices(base.Partitions, next.Partitions),
 		Checkpoints:    diffSlices(base.Checkpoints, next.Checkpoints),
 		Shards:         diffSlices(base.Shards, next.Shards),
-		ServiceLimits:  diffMaps(base.ServiceLimits, next.ServiceLimits),
+		ServiceLimits:  DiffMaps(base.ServiceLimits, next.ServiceLimits),
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 		Rejections:     diffValues(base.Rejections, next.Rejections),
 		Expiry:         diffValues(base.Expiry, next.Expiry),
-		Commands:       diffMaps(base.Commands, next.Commands),
-		Evictions:      diffMaps(base.Evictions, next.Evictions),
+		Commands:       DiffMaps(base.Commands, next.Commands),
+		Evictions:      DiffMaps(base.Evictions, next.Evictions),
 	}
 	change.omitKnownExtents(base)
 	return change
@@ -118,7 +121,7 @@ func newDelta(base, next *State) *delta {
 
 // omitKnownExtents moves entries from d.Streams to d.StreamUpdates. The extents of a stream take kilobytes, and the
 // leader would send them to every node again whenever a copy is added or confirmed.
-func (d *delta) omitKnownExtents(base *State) {
+func (d *Delta) omitKnownExtents(base *State) {
 	d.StreamUpdates = map[model.StreamID]Stream{}
 	for id, stream := range d.Streams {
 		if known := base.Streams[id]; known != nil && stream != nil && reflect.DeepEqual(known.Extents, stream.Extents) {
@@ -130,43 +133,43 @@ func (d *delta) omitKnownExtents(base *State) {
 	}
 }
 
-// isRoutine reports whether d changes nothing in base on which a node must act promptly.
-func (d *delta) isRoutine(base *State) bool {
+// IsRoutine reports whether d changes nothing in base on which a node must act promptly.
+func (d *Delta) IsRoutine(base *State) bool {
 	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
 		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 &&
 		len(d.Members)+len(d.Streams)+len(d.StreamUpdates)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
 }
 
-// applyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do
+// ApplyDeltas returns the result of applying encodedDeltas in order to base. It skips those that do
 // not continue the state, and returns base itself if it skips all.
-func applyDeltas(base *State, encodedDeltas ...[]byte) (*State, error) {
+func ApplyDeltas(base *State, encodedDeltas ...[]byte) (*State, error) {
 	state := base
 	for _, encoded := range encodedDeltas {
-		var change delta
-		if err := decodeVersioned(encoded, &change); err != nil {
+		var change Delta
+		if err := DecodeVersioned(encoded, &change); err != nil {
 			return nil, err
 		}
 		switch {
 		case change.BaseVersion == 0 && change.Version > state.Version:
-			state = new(State).clone()
+			state = new(State).Clone()
 		case change.BaseVersion != state.Version:
 			continue
 		case state == base:
-			state = base.clone()
+			state = base.Clone()
 		}
 		change.applyTo(state)
 	}
 	return state, nil
 }
 
-func (d *delta) applyTo(state *State) {
+func (d *Delta) applyTo(state *State) {
 	state.Version, state.Time, state.Frontier = d.Version, d.Time, d.Frontier
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
 	state.IndexWatermark, state.CheckpointTime = d.IndexWatermark, d.CheckpointTime
 	state.MaxSpanRate = d.MaxSpanRate
 	if d.Configuration != nil {
-		state.setConfiguration(*d.Configuration)
+		state.SetConfiguration(*d.Configuration)
 	}
 	if d.MetadataGroup != nil {
 		state.MetadataGroup = *d.MetadataGroup
@@ -205,7 +208,8 @@ func diffPointers[Value any](base, next *Value) *Value {
 	return next
 }
 
-func diffMaps[Key comparable, Value any](base, next map[Key]*Value) map[Key]*Value {
+// DiffMaps returns the entries of next that are not those of base, and nil for each deleted key.
+func DiffMaps[Key comparable, Value any](base, next map[Key]*Value) map[Key]*Value {
 	changes := map[Key]*Value{}
 	for key, value := range next {
 		if base[key] != value {

@@ -1,0 +1,37 @@
+package state
+
+import (
+	"fmt"
+	"time"
+)
+
+// A bucket's last window closes one window after the bucket's end, and its flows are due 2 minutes after that end.
+// The window and the lag share this time.
+
+const (
+	// MaxWindowPlusLag leaves 30 s for the normal lag and a failover.
+	MaxWindowPlusLag = 90 * time.Second
+	// MaxWindow applies to new clusters. Earlier releases have created clusters with longer windows.
+	MaxWindow = time.Minute
+)
+
+// CheckNewWindow returns an error if a cluster with window could not meet the deadline.
+func CheckNewWindow(window time.Duration) error {
+	if window > MaxWindow {
+		return fmt.Errorf("window %v exceeds %v, so flows could not be stored within 2 minutes of a bucket's end",
+			window, MaxWindow)
+	}
+	return nil
+}
+
+// GetRefusalLag returns the excess lag above which the cluster refuses all spans.
+func (s *State) GetRefusalLag() time.Duration {
+	return min(MaxWindowPlusLag-min(s.Settings.Window, MaxWindow), MaxExcessLag)
+}
+
+// GetTargetLag returns the expected excess lag at which the cluster accepts spans as fast as it finishes them.
+func (s *State) GetTargetLag() time.Duration { return s.GetRefusalLag() / 2 }
+
+// IsSealingBehind reports whether the excess lag of Cursor exceeds GetTargetLag. Unlike IsBehind, it covers incomplete
+// shapes, subset checks and links.
+func (s *State) IsSealingBehind() bool { return s.GetLag(s.Cursor)-GetNormalLag(s) > s.GetTargetLag() }
