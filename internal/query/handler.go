@@ -27,7 +27,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/platform/httperror"
@@ -160,7 +160,7 @@ func GetStatusCode(err error) int {
 		return http.StatusOK
 	case errors.As(err, &failure):
 		return failure.StatusCode
-	case errors.Is(err, metadata.ErrRejected):
+	case errors.Is(err, control.ErrRejected):
 		return http.StatusBadRequest
 	}
 	return http.StatusServiceUnavailable

@@ -132,7 +132,7 @@ func buildOverloadSimulator(t *testing.T) simulator {
 		replaceText("internal/testkit/loadgen/generator.go",
 			"context.WithTimeout(ctx, ", "context.WithTimeout(context.WithoutCancel(ctx), "),
 		// The simulated cores are that much slower than real ones.
-		setConstant("cluster/metadata/pacing.go", "minSpanRate", 50),
+		setConstant("cluster/control/pacing.go", "minSpanRate", 50),
 	})
 	return simulator{faults: "overload", binaries: [2]string{binary, binary}}
 }

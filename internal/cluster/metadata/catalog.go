@@ -2,21 +2,15 @@ package metadata
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
-type extentTruncation struct {
-	Stream model.StreamID
-	Extent state.Extent
-}
-
 // OpenStream implements StreamCatalog.
 func (s *Service) OpenStream(ctx context.Context, follower model.Process) (*state.Stream, error) {
-	response, err := s.executeOperation(ctx, operation{OpenStream: &follower})
+	response, err := s.executeOperation(ctx, control.Operation{OpenStream: &follower})
 	if err != nil {
 		return nil, err
 	}
@@ -25,120 +19,19 @@ func (s *Service) OpenStream(ctx context.Context, follower model.Process) (*stat
 
 // SealStream implements StreamCatalog.
 func (s *Service) SealStream(ctx context.Context, seal state.Seal) error {
-	_, err := s.executeOperation(ctx, operation{SealStream: &seal})
+	_, err := s.executeOperation(ctx, control.Operation{SealStream: &seal})
 	return err
 }
 
 // ConfirmCopy implements StreamCatalog.
 func (s *Service) ConfirmCopy(ctx context.Context, id model.StreamID) error {
-	_, err := s.executeOperation(ctx, operation{ConfirmCopy: &id})
+	_, err := s.executeOperation(ctx, control.Operation{ConfirmCopy: &id})
 	return err
 }
 
 // TruncateExtent implements StreamCatalog.
 func (s *Service) TruncateExtent(ctx context.Context, id model.StreamID, extent state.Extent) error {
-	_, err := s.executeOperation(ctx, operation{TruncateExtent: &extentTruncation{id, extent}})
+	_, err := s.executeOperation(ctx,
+		control.Operation{TruncateExtent: &control.ExtentTruncation{Stream: id, Extent: extent}})
 	return err
-}
-
-func openStream(current *state.State, writer, follower model.Process) (*state.Stream, error) {
-	if !current.IsRegistered(follower) || follower.Node == writer.Node {
-		return nil, fmt.Errorf("follower %q is not the registered process of another node", follower.Node)
-	}
-	if current.Members[writer.Node].IsLeaving || current.Members[follower.Node].IsDraining {
-		return nil, fmt.Errorf("writer %q is being removed or follower %q is draining", writer.Node, follower.Node)
-	}
-	current.LastStreamID++
-	stream := &state.Stream{
-		ID: current.LastStreamID, Writer: writer, Follower: follower, FirstEpoch: current.Frontier + 1,
-		Copies: []state.Copy{{Node: writer.Node}, {Node: follower.Node}},
-	}
-	current.Streams[stream.ID] = stream
-	return stream, nil
-}
-
-func sealStream(state *state.State, seal *state.Seal) {
-	if stream := state.Streams[seal.Stream]; stream == nil || stream.IsSealed {
-		return
-	}
-	stream := state.EditStream(seal.Stream)
-	stream.IsSealed, stream.Extents, stream.Tail = true, seal.Extents, seal.Tail
-	if stream.Tail != nil {
-		placeTail(state, stream, newHolderPool(state))
-	}
-	if seal.MayHaveLostData {
-		addLoss(state, stream.FirstEpoch, state.Settings.GetEpoch(state.Time))
-	}
-}
-
-func setCopyConfirmed(state *state.State, id model.StreamID, node model.NodeID, isConfirmed bool) {
-	stream := state.Streams[id]
-	if stream == nil || !stream.IsSealed {
-		return
-	}
-	if index := stream.FindCopy(node); index >= 0 && stream.Copies[index].IsConfirmed != isConfirmed {
-		state.EditStream(id).Copies[index].IsConfirmed = isConfirmed
-	}
-}
-
-func truncateExtent(current *state.State, truncation *extentTruncation) error {
-	stream := current.Streams[truncation.Stream]
-	if stream == nil {
-		return nil
-	}
-	if !stream.IsSealed {
-		return fmt.Errorf("stream %d is not sealed", stream.ID)
-	}
-	shrinkExtents(current, stream.ID, func(extent state.Extent) int64 {
-		if extent.Epoch == truncation.Extent.Epoch {
-			return truncation.Extent.Size
-		}
-		return extent.Size
-	})
-	return nil
-}
-
-// shrinkExtents limits each extent of a sealed stream to getIntactSize, and adds the affected epochs to
-// current.Losses.
-func shrinkExtents(current *state.State, id model.StreamID, getIntactSize func(state.Extent) int64) {
-	stream := current.EditStream(id)
-	var remaining []state.Extent
-	for _, extent := range stream.Extents {
-		if size := getIntactSize(extent); size < extent.Size {
-			extent.Size = size
-			addLoss(current, extent.Epoch, extent.Epoch)
-		}
-		if extent.Size > 0 {
-			remaining = append(remaining, extent)
-		}
-	}
-	stream.Extents = remaining
-}
-
-// removeLostCopies removes node from every stream. A stream without a copy becomes sealed and empty.
-func removeLostCopies(current *state.State, node model.NodeID) {
-	for id, stream := range current.Streams {
-		index := stream.FindCopy(node)
-		if index < 0 {
-			continue
-		}
-		resetTailHolder(current, id, node)
-		stream = current.EditStream(id)
-		stream.Copies = slices.Delete(stream.Copies, index, index+1)
-		if len(stream.Copies) == 0 {
-			sealStream(current, &state.Seal{Stream: id, MayHaveLostData: true})
-			shrinkExtents(current, id, func(state.Extent) int64 { return 0 })
-		}
-	}
-}
-
-// addLoss adds the unreleased epochs in [first, last] to state.Losses, which stays sorted and disjoint.
-func addLoss(state *state.State, first, last model.Epoch) {
-	first = max(first, state.GetIndexWatermark())
-	if first > last {
-		return
-	}
-	state.AddLossRange(model.TimeRange{
-		From: state.Settings.GetEpochStart(first), To: state.Settings.GetEpochStart(last + 1),
-	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/cluster/transport"
@@ -106,7 +107,7 @@ func (n *testNode) start() {
 	spanCount, exited := new(atomic.Uint64), make(chan error, 1)
 	service.SetStatusSource(func() (status state.NodeStatus) {
 		if state := service.GetState(); state.Version != 0 {
-			status = buildCurrentStatus(state, service.config.Self.Process.Node)
+			status = statetest.BuildCurrentStatus(state, service.config.Self.Process.Node)
 		}
 		status.Counters.SpansAccepted = spanCount.Load()
 		return status
@@ -136,7 +137,7 @@ func (n *testNode) start() {
 func createCluster(ctx context.Context, service *Service) error {
 	for {
 		err := service.CreateCluster(ctx)
-		isCertain := err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, ErrRejected)
+		isCertain := err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, control.ErrRejected)
 		if isCertain || host.Sleep(ctx, state.RetryDelay) != nil {
 			return err
 		}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
@@ -44,45 +44,17 @@ func TestCommandThatIsCancelledDuringAPartitionDoesNotOverwriteALaterOne(t *test
 	})
 }
 
-func TestCommandAppliesOnlyIfNoneForItsSubjectCanHaveFollowedItsBase(t *testing.T) {
-	t.Parallel()
-	const version, oldest = 2 * commandResultVersionCount, commandResultVersionCount
-	for name, test := range map[string]struct {
-		base, inherited uint64
-		subject         string
-		isApplied       bool
-	}{
-		"current":         {version - 1, 1, "limits", true},
-		"another subject": {oldest, 1, "identity", true},
-		"superseded":      {version - 2, 1, "limits", false},
-		"no base":         {0, 1, "", false},
-		"pruned results":  {oldest - 1, 1, "", false},
-		"previous leader": {version - 2, version - 1, "", false},
-		"future base":     {version, 1, "limits", false},
-	} {
-		current := statetest.NewState(t, 3)
-		current.Version = version
-		current.Commands = map[uint64]*state.CommandResult{1: {Version: version - 1, Subjects: []string{test.subject}}}
-		request := operation{
-			Command:   &commandHeader{ID: 2, Deadline: current.Time, BaseVersion: test.base},
-			SetLimits: &model.Limits{Retention: day},
-		}
-		request.applyOnce(current, test.inherited, new(operationResponse))
-		require.Equal(t, test.isApplied, current.Limits.Retention == day, name)
-	}
-}
-
 func TestCommandThatAPreviousLeaderAppliedIsNotRepeatedAfterAMigration(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		c.crashNodes(c.nodes[3])
 		c.nodes = c.nodes[:3]
-		time.Sleep(2 * replacementDelay)
+		time.Sleep(2 * control.ReplacementDelay)
 		c.migrateFromFormatVersion4()
 		leader, others := c.findLeader()
 		caller := others[0]
-		request := operation{Version: caller.GetState().Version, SetLimits: &model.Limits{Retention: time.Minute}}
+		request := control.Operation{Version: caller.GetState().Version, SetLimits: &model.Limits{Retention: time.Minute}}
 		caller.deliverCommand(request, 1, caller.GetTime().Add(time.Hour))
 		require.NoError(c, leader.SetLimits(c.newContext(), model.Limits{Retention: day}))
 		c.crashNodes(leader)

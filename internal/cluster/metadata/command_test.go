@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
 // deliverCommand sends one attempt of request with id, and returns its response and the state that reflects it.
 func (n *testNode) deliverCommand(
-	request operation, id uint64, deadline model.Time,
-) (*operationResponse, *state.State) {
+	request control.Operation, id uint64, deadline model.Time,
+) (*control.OperationResponse, *state.State) {
 	c := n.cluster
-	request.Command = &commandHeader{ID: id, Deadline: deadline, BaseVersion: n.GetState().Version}
+	request.Command = &control.CommandHeader{ID: id, Deadline: deadline, BaseVersion: n.GetState().Version}
 	response, err := callLeader(c.newContext(), n.Service, operationMethod, &request)
 	require.NoError(c, err)
 	require.False(c, response.IsBaseStale)
@@ -29,29 +29,32 @@ func (n *testNode) deliverCommand(
 func TestDelayedDuplicateOfACommandHasNoEffect(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		first, second operation
+		first, second control.Operation
 		getValue      func(*state.State) any
 	}{
 		"limits": {
-			operation{SetLimits: &model.Limits{Retention: time.Minute}}, operation{SetLimits: &model.Limits{Retention: day}},
+			control.Operation{SetLimits: &model.Limits{Retention: time.Minute}},
+			control.Operation{SetLimits: &model.Limits{Retention: day}},
 			func(state *state.State) any { return state.Limits },
 		},
 		"identity": {
-			operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"a"}}},
-			operation{ChangeIdentity: &IdentityChange{TagKeys: &[]string{"b"}}},
+			control.Operation{ChangeIdentity: &control.IdentityChange{TagKeys: &[]string{"a"}}},
+			control.Operation{ChangeIdentity: &control.IdentityChange{TagKeys: &[]string{"b"}}},
 			func(state *state.State) any { return state.Identity },
 		},
 		"draining": {
-			operation{SetDraining: &drainChange{"node3", true}}, operation{SetDraining: &drainChange{"node3", false}},
+			control.Operation{SetDraining: &control.DrainChange{Node: "node3", IsDraining: true}},
+			control.Operation{SetDraining: &control.DrainChange{Node: "node3", IsDraining: false}},
 			func(state *state.State) any { return state.Members["node3"].IsDraining },
 		},
 		"service limit": {
-			operation{SetServiceLimit: &ServiceLimitChange{Service: "cart", Mode: quota.Fixed}},
-			operation{SetServiceLimit: &ServiceLimitChange{Service: "cart", Mode: quota.Automatic}},
+			control.Operation{SetServiceLimit: &control.ServiceLimitChange{Service: "cart", Mode: quota.Fixed}},
+			control.Operation{SetServiceLimit: &control.ServiceLimitChange{Service: "cart", Mode: quota.Automatic}},
 			func(state *state.State) any { return len(state.ServiceLimits) },
 		},
 		"rejected removal": {
-			operation{RemoveNode: new(model.NodeID("node3"))}, operation{SetDraining: &drainChange{"node3", true}},
+			control.Operation{RemoveNode: new(model.NodeID("node3"))},
+			control.Operation{SetDraining: &control.DrainChange{Node: "node3", IsDraining: true}},
 			func(state *state.State) any {
 				return state.Members["node3"] != nil && !state.Members["node3"].IsLeaving
 			},
@@ -62,7 +65,7 @@ func TestDelayedDuplicateOfACommandHasNoEffect(t *testing.T) {
 			runClusterTest(t, 4, func(c *testCluster) {
 				c.startNodes(c.nodes...)
 				caller := c.nodes[3]
-				require.True(c, test.first.isCommand())
+				require.True(c, test.first.IsCommand())
 				deadline := caller.GetTime().Add(time.Hour)
 				original, _ := caller.deliverCommand(test.first, 1, deadline)
 				_, state := caller.deliverCommand(test.second, 2, deadline)
@@ -85,8 +88,8 @@ func TestDelayedDuplicateOfDeclareLostKeepsTheReplacement(t *testing.T) {
 		c.startNodes(c.nodes...)
 		caller, lost := c.nodes[0], c.nodes[3]
 		c.crashNodes(lost)
-		request, deadline := operation{DeclareLost: []model.NodeID{lost.getID()}}, caller.GetTime().Add(time.Hour)
-		require.True(c, request.isCommand())
+		request, deadline := control.Operation{DeclareLost: []model.NodeID{lost.getID()}}, caller.GetTime().Add(time.Hour)
+		require.True(c, request.IsCommand())
 		_, state := caller.deliverCommand(request, 1, deadline)
 		require.NotContains(c, state.Members, lost.getID())
 		lost.wipeDisk()
@@ -102,7 +105,8 @@ func TestCommandDoesNotApplyAfterItsDeadline(t *testing.T) {
 		c.startNodes(c.nodes...)
 		_, others := c.findLeader()
 		caller, limits := others[0], model.Limits{Retention: time.Minute}
-		response, current := caller.deliverCommand(operation{SetLimits: &limits}, 1, caller.GetTime().Add(-time.Second))
+		response, current := caller.deliverCommand(control.Operation{SetLimits: &limits}, 1,
+			caller.GetTime().Add(-time.Second))
 		require.NotZero(c, response.ExpiredAt)
 		require.Equal(c, state.GetDefaultLimits(), current.Limits)
 
@@ -114,18 +118,4 @@ func TestCommandDoesNotApplyAfterItsDeadline(t *testing.T) {
 		require.Equal(c, time.Minute, caller.GetState().Limits.Retention)
 		require.Len(c, caller.GetState().Commands, 1)
 	})
-}
-
-func TestCommandResultsArePrunedOnlyAfterTheirDeadline(t *testing.T) {
-	t.Parallel()
-	current := statetest.NewState(t, 3)
-	current.Version = 2 * commandResultVersionCount
-	current.Commands = map[uint64]*state.CommandResult{
-		1: {Deadline: current.Time - 1, Version: 1},
-		2: {Deadline: current.Time, Version: 1},
-		3: {Deadline: current.Time - 1, Version: current.Version - 1},
-	}
-	pruneCommandResults(current)
-	require.Len(t, current.Commands, 2)
-	require.NotContains(t, current.Commands, uint64(1))
 }

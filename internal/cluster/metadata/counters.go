@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -67,7 +68,7 @@ func (l *leader) handleCounters(ctx context.Context, request *countersRequest) (
 	isCommitted := l.counters.getTotal() == l.machine.copyCounters().getTotal()
 	l.mutex.Unlock()
 	if !isCommitted {
-		if _, err := l.handleOperation(ctx, &operation{commitsCounters: true}); err != nil {
+		if _, err := l.handleOperation(ctx, &control.Operation{CommitsCounters: true}); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -71,7 +72,7 @@ func (s *Service) CreateCluster(ctx context.Context) error {
 		return fmt.Errorf("%w: node %q belongs to it, and the nodes that reach it join it by themselves",
 			ErrClusterExists, response.ClusterNode)
 	case response.Rejection != "":
-		return fmt.Errorf("%w: %s", ErrRejected, response.Rejection)
+		return fmt.Errorf("%w: %s", control.ErrRejected, response.Rejection)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/host"
@@ -122,7 +123,7 @@ func TestCreationNeedsThreeSeedsWithOneCreator(t *testing.T) {
 		runCreationTest(t, 3, func(c *testCluster) {
 			c.nodes[1].seeds = seeds
 			startWithoutWaiting(c.nodes...)
-			require.ErrorIs(c, createCluster(c.newContext(), c.nodes[0].Service), ErrRejected)
+			require.ErrorIs(c, createCluster(c.newContext(), c.nodes[0].Service), control.ErrRejected)
 			require.ErrorContains(c, createCluster(c.newContext(), c.nodes[1].Service), expected)
 			c.requireNoCluster(c.nodes...)
 		})

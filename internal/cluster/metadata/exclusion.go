@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -195,6 +196,6 @@ func (s *Service) AddLoss(ctx context.Context, arrivals model.TimeRange) error {
 	if arrivals.From >= arrivals.To {
 		return nil
 	}
-	_, err := s.executeOperation(ctx, operation{AddLoss: &arrivals})
+	_, err := s.executeOperation(ctx, control.Operation{AddLoss: &arrivals})
 	return err
 }

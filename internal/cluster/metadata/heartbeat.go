@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -103,9 +104,9 @@ func (s *Service) sendLastHeartbeat(ctx context.Context) {
 	_, _ = callLeader(ctx, s, heartbeatMethod, request)
 }
 
-func (s *Service) buildHeartbeat() *heartbeatRequest {
+func (s *Service) buildHeartbeat() *control.Heartbeat {
 	now := s.GetTime()
-	request := &heartbeatRequest{
+	request := &control.Heartbeat{
 		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
 		UnreachablePeers: s.listUnreachablePeers(),
@@ -114,7 +115,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 		if !status.IsLeader {
 			continue
 		}
-		report := groupReport{Group: status.Group, Term: status.Term, IsSettled: status.IsSettled}
+		report := control.GroupReport{Group: status.Group, Term: status.Term, IsSettled: status.IsSettled}
 		for _, replica := range status.Replicas {
 			if !replica.IsLearner && !slices.Contains(report.Voters, replica.Node) {
 				report.Voters = append(report.Voters, replica.Node)
@@ -128,7 +129,7 @@ func (s *Service) buildHeartbeat() *heartbeatRequest {
 // registerProcess tries to replace the process that state lists for this node. The next heartbeat
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *state.State) error {
-	request := &registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
+	request := &control.Registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
 	if id := s.getIncarnationID(); id != state.ClusterID {
 		request.Member.IncarnationID = id
 	}
@@ -155,11 +156,11 @@ func (s *Service) registerProcess(ctx context.Context, state *state.State) error
 
 const registrationAttemptTimeout = time.Minute
 
-func (s *Service) sendRegistration(ctx context.Context, current *state.State, request *registration) error {
+func (s *Service) sendRegistration(ctx context.Context, current *state.State, request *control.Registration) error {
 	if err := s.applyOptions(ctx, current); err != nil {
 		return err
 	}
-	response, err := s.sendOperation(ctx, operation{Register: request})
+	response, err := s.sendOperation(ctx, control.Operation{Register: request})
 	if err == nil && response.Rejection != "" {
 		return host.Sleep(ctx, state.RetryDelay)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
@@ -20,11 +21,8 @@ const (
 	commitTimeout = 15 * time.Second
 	// maxPendingOperations bounds the queue of operations, and one batch of them.
 	maxPendingOperations = 256
-
-	// Up to promptClusterSize members, every commit is published at once. In a larger cluster a
-	// publication, which costs a heartbeat per member, waits publishIntervalPerNode for each member or
-	// until the next control step, and commits are batchIntervalPerNode apart.
-	promptClusterSize      = 16
+	// In a cluster above control.PromptClusterSize, a publication, which costs a heartbeat per member, waits
+	// publishIntervalPerNode for each member or until the next control step, and commits are batchIntervalPerNode apart.
 	publishIntervalPerNode = 2 * time.Millisecond
 	batchIntervalPerNode   = 50 * time.Microsecond
 )
@@ -39,18 +37,15 @@ type leader struct {
 	// stopped is closed at the end of the period.
 	stopped     chan struct{}
 	publishedAt time.Duration
-	steppedAt   time.Duration
 	// hasUrgentChange is true while an operation or a delta that is not routine is unpublished.
 	hasUrgentChange bool
 	// round is heartbeatResponse.Round.
 	round atomic.Uint64
 	// confirmedTime is the model.Time of the last version plus the later corrections. See confirmTime.
 	confirmedTime atomic.Int64
-	// inheritedVersion is the base of this leader's first commit.
-	inheritedVersion uint64
 
 	mutex      sync.Mutex
-	controller *controller
+	controller *control.Controller
 	counters   counterTable
 	// changedCounters holds the records of counters that are not yet proposed.
 	changedCounters counterTable
@@ -64,8 +59,8 @@ type leader struct {
 }
 
 type pendingOperation struct {
-	request  *operation
-	response operationResponse
+	request  *control.Operation
+	response control.OperationResponse
 	// abandoned is closed when the caller stops waiting, and committed once response is final.
 	abandoned <-chan struct{}
 	committed chan struct{}
@@ -90,11 +85,10 @@ func (s *Service) leadGroup(ctx context.Context) {
 }
 
 func (s *Service) newLeader() *leader {
-	now := s.getMonotonicTime()
 	return &leader{
 		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
-		steppedAt: now, controller: newController(s.config.Logger, now),
-		counters: s.machine.copyCounters(), changedCounters: counterTable{}, reportedEnds: streamEnds{},
+		controller: control.New(s.config.Logger, s.getMonotonicTime()),
+		counters:   s.machine.copyCounters(), changedCounters: counterTable{}, reportedEnds: streamEnds{},
 	}
 }
 
@@ -131,7 +125,7 @@ func (l *leader) run(ctx context.Context) error {
 
 // commitOperations commits first together with the operations that are queued behind it.
 func (l *leader) commitOperations(ctx context.Context, first *pendingOperation) error {
-	if memberCount := len(l.machine.getState().Members); memberCount > promptClusterSize {
+	if memberCount := len(l.machine.getState().Members); memberCount > control.PromptClusterSize {
 		if err := host.Sleep(ctx, time.Duration(memberCount)*batchIntervalPerNode); err != nil {
 			return err
 		}
@@ -153,31 +147,26 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	if err != nil {
 		return err
 	}
-	next := base.Clone()
-	next.Version++
-	if isFirstCommit := l.leader.Load() != l; isFirstCommit {
-		l.inheritedVersion = base.Version
-		l.controller.previousLeaderEnd = base.Time // No heartbeat reaches l before its first commit.
-	}
-	advanceTime(next, now, l.getMonotonicTime())
-	assumeOutage(base, next)
+	input := control.Input{Time: now}
 	for _, pending := range batch {
 		if isClosed(pending.abandoned) {
 			pending.response.IsRedirect = true
 		} else {
 			if seal := pending.request.SealStream; seal != nil {
-				l.checkSeal(next, seal)
+				l.checkSeal(base, seal)
 			}
-			pending.request.applyOnce(next, l.inheritedVersion, &pending.response)
+			input.Calls = append(input.Calls, control.Call{Request: pending.request, Response: &pending.response})
 		}
 		// DeclareLost needs a step, because no version may assign a partition to a removed node.
 		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil
 	}
-	if hasStep {
-		l.runControlStep(ctx, next)
-	}
 	l.mutex.Lock()
-	l.controller.assumeRefusals(base, next)
+	input.HasStep, input.MonotonicTime = hasStep, l.getMonotonicTime()
+	next := l.controller.BuildNextVersion(base, input)
+	if hasStep {
+		l.pingOverdueMembers(ctx, next, input.MonotonicTime)
+		l.confirmedTime.Add(l.clock.correctSkew(l.controller.TakeSkews(), next.Settings.EpochLength).Milliseconds())
+	}
 	proposal := entry{Counters: l.changedCounters, StreamEnds: l.takeStreamEnds(next)}
 	l.changedCounters = counterTable{}
 	l.mutex.Unlock()
@@ -190,7 +179,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		pending.response.Version = next.Version
 		close(pending.committed)
 	}
-	hasOperation := slices.ContainsFunc(batch, func(p *pendingOperation) bool { return !p.request.commitsCounters })
+	hasOperation := slices.ContainsFunc(batch, func(p *pendingOperation) bool { return !p.request.CommitsCounters })
 	l.hasUrgentChange = l.hasUrgentChange || hasOperation || !change.IsRoutine(base)
 	if l.isPublicationDue(next, hasStep) {
 		l.publishVersion(next.Version)
@@ -203,23 +192,8 @@ func (l *leader) isPublicationDue(state *state.State, hasStep bool) bool {
 	if hasStep {
 		return l.hasUrgentChange || elapsed >= state.GetHeartbeatExtension()*9/8
 	}
-	return len(state.Members) <= promptClusterSize ||
+	return len(state.Members) <= control.PromptClusterSize ||
 		l.hasUrgentChange && elapsed >= time.Duration(len(state.Members))*publishIntervalPerNode
-}
-
-// runControlStep updates next and cluster time.
-func (l *leader) runControlStep(ctx context.Context, next *state.State) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now := l.getMonotonicTime()
-	if now-l.steppedAt > next.Settings.EpochLength+state.DownTimeout/3 {
-		// This process was paused or starved, so the missing heartbeats say nothing about their senders.
-		l.controller.delayFailureDetection(now)
-	}
-	l.steppedAt = now
-	l.controller.updateState(next, now)
-	l.pingOverdueMembers(ctx, next, now)
-	l.confirmedTime.Add(l.clock.correctSkew(l.controller.takeSkews(), next.Settings.EpochLength).Milliseconds())
 }
 
 func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
@@ -242,12 +216,12 @@ func (l *leader) publishVersion(version uint64) {
 }
 
 // handleHeartbeat records request and responds once there is a published version that the node lacks.
-func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest) (*heartbeatResponse, error) {
+func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat) (*heartbeatResponse, error) {
 	receivedAt := l.getMonotonicTime()
 	l.mutex.Lock()
 	current := l.machine.getState()
 	if current.IsRegistered(request.Process) {
-		l.controller.recordHeartbeat(request, receivedAt)
+		l.controller.RecordHeartbeat(request, receivedAt)
 		l.reported.NotifyAll()
 		l.recordCounters(request.Process, request.Status.Counters)
 		l.reportedEnds.addEnds(request.Status.StreamEnds)
@@ -259,10 +233,10 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 		return nil, consensus.ErrNotLeader
 	}
 	if request.IsStopping {
-		_, err := l.handleOperation(ctx, &operation{RunControlStep: true})
+		_, err := l.handleOperation(ctx, &control.Operation{RunControlStep: true})
 		return &heartbeatResponse{}, err
 	}
-	isAwaited := len(current.Members) <= promptClusterSize && request.Round < l.round.Load()
+	isAwaited := len(current.Members) <= control.PromptClusterSize && request.Round < l.round.Load()
 	if request.IsClockDisputed {
 		l.SynchronizeClock()
 	} else if isCurrent && !isAwaited {
@@ -280,7 +254,7 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *heartbeatRequest)
 
 // buildHeartbeatResponse answers request, which arrived at the monotonic time receivedAt.
 func (l *leader) buildHeartbeatResponse(
-	request *heartbeatRequest, receivedAt time.Duration,
+	request *control.Heartbeat, receivedAt time.Duration,
 ) (*heartbeatResponse, error) {
 	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
@@ -300,7 +274,7 @@ func (l *leader) buildHeartbeatResponse(
 	return response, nil
 }
 
-func (l *leader) handleOperation(ctx context.Context, request *operation) (*operationResponse, error) {
+func (l *leader) handleOperation(ctx context.Context, request *control.Operation) (*control.OperationResponse, error) {
 	if request.Version > l.machine.getState().Version {
 		return nil, consensus.ErrNotLeader
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
@@ -71,7 +72,7 @@ func TestOperationsOfALargeClusterWaitForALeaderWithoutCalls(t *testing.T) {
 		var operations errgroup.Group
 		for range operationCount {
 			operations.Go(func() error {
-				_, err := writer.sendOperation(c.Context(), operation{RunControlStep: true})
+				_, err := writer.sendOperation(c.Context(), control.Operation{RunControlStep: true})
 				return err
 			})
 		}

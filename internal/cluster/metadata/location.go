@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -99,7 +100,7 @@ func (s *Service) checkUnlistedDirectory(ctx context.Context, current *state.Sta
 		// state may be from a deposed leader, which cannot commit the operation.
 		ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout)
 		defer cancel()
-		if response, err := s.sendOperation(ctx, operation{RunControlStep: true}); err == nil {
+		if response, err := s.sendOperation(ctx, control.Operation{RunControlStep: true}); err == nil {
 			s.confirmedVersion = response.Version
 		}
 	case current.Version >= s.confirmedVersion:

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/metric"
 )
@@ -20,7 +21,7 @@ func (s *Service) registerMetrics() {
 			return count
 		})
 	addGauge("cluster_degraded_streams", "Streams that lack a copy on a live node.",
-		func(state *state.State) float64 { return float64(countDegradedStreams(state)) })
+		func(state *state.State) float64 { return float64(control.CountDegradedStreams(state)) })
 	addGauge("cluster_lost_ranges", "Ranges of arrival time in which acknowledged spans may be lost.",
 		func(state *state.State) float64 { return float64(len(state.ListLostRanges())) })
 	addGauge("cluster_lost_seconds", "Total length of the ranges in which acknowledged spans may be lost.",

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -12,8 +13,8 @@ import (
 // No option shortens the retention, because rolling a configuration file back would then delete data.
 
 // getIdentityChange returns the part of options that belongs to flow identity.
-func getIdentityChange(options state.Options) IdentityChange {
-	change := IdentityChange{MaxSiblingCount: options.MaxSiblingCount}
+func getIdentityChange(options state.Options) control.IdentityChange {
+	change := control.IdentityChange{MaxSiblingCount: options.MaxSiblingCount}
 	if options.TagKeys != nil {
 		change.TagKeys = &options.TagKeys
 	}
@@ -41,12 +42,12 @@ func selectOptionChange(current *state.State, node model.NodeID, options state.O
 // options of the node's previous process.
 func (s *Service) applyOptions(ctx context.Context, state *state.State) error {
 	change := selectOptionChange(state, s.config.Self.Process.Node, *s.config.Self.Options)
-	var operations []operation
+	var operations []control.Operation
 	if change.Limits != (model.Limits{}) {
-		operations = append(operations, operation{SetLimits: &change.Limits})
+		operations = append(operations, control.Operation{SetLimits: &change.Limits})
 	}
-	if identity := getIdentityChange(change); identity != (IdentityChange{}) {
-		operations = append(operations, operation{ChangeIdentity: &identity})
+	if identity := getIdentityChange(change); identity != (control.IdentityChange{}) {
+		operations = append(operations, control.Operation{ChangeIdentity: &identity})
 	}
 	for _, request := range operations {
 		response, err := s.sendOperation(ctx, request)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -20,10 +21,6 @@ const (
 	probeTargetCount = 3
 	// leaderProbesPerRound limits the mean number of nodes that probe a leader, which may be overloaded.
 	leaderProbesPerRound = 8
-	// A member has FaultUnreachable once minReporterCount peers have reported it for unreachableTimeout, during which it
-	// has sent heartbeats. The reports from a pause or a restart end sooner.
-	minReporterCount   = 2
-	unreachableTimeout = 8 * time.Second
 
 	strictProbeSize = 256 << 10
 	// A report takes up to roundTripsPerReport round trips, and must end within its interval.
@@ -49,7 +46,7 @@ func (s *Service) probePeers(ctx context.Context) {
 		earlier := current
 		current = s.GetState()
 		s.probeLeaderRoute(ctx, current)
-		targets := s.listProbeTargets(earlier, current, failed, time.Since(liveFailureAt) < 2*unreachableTimeout)
+		targets := s.listProbeTargets(earlier, current, failed, time.Since(liveFailureAt) < 2*control.UnreachableTimeout)
 		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
 			if err := s.config.Transport.ProbePeer(ctx, current.GetPeer(node), getProbeLimits(current, node)); err != nil {
 				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
@@ -210,35 +207,4 @@ func (s *Service) listUnreachablePeers() []model.NodeID {
 		return *peers
 	}
 	return nil
-}
-
-// reachabilityObserver accumulates the time for which a process has sent heartbeats while its peers could not reach it.
-type reachabilityObserver struct {
-	unreachableDuration time.Duration
-	countedUntil        time.Duration
-}
-
-// checkUnreachable reports whether the process has FaultUnreachable. Successful probes reduce the time only gradually,
-// because some succeed on a lossy link.
-func (o *reachabilityObserver) checkUnreachable(isReported bool, lastSeenAt time.Duration) bool {
-	elapsed := min(lastSeenAt-o.countedUntil, state.LeaderCallTimeout)
-	o.countedUntil = lastSeenAt
-	if !isReported {
-		elapsed = -elapsed
-	}
-	o.unreachableDuration = min(max(o.unreachableDuration+elapsed, 0), unreachableTimeout)
-	return isReported && o.unreachableDuration == unreachableTimeout
-}
-
-// countUnreachableReports returns for each member the number of live peers that cannot reach it.
-func (c *controller) countUnreachableReports(state *state.State) map[model.NodeID]int {
-	counts := map[model.NodeID]int{}
-	for id, node := range c.nodes {
-		for _, peer := range node.unreachablePeers {
-			if state.IsLive(id) {
-				counts[peer]++
-			}
-		}
-	}
-	return counts
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -30,10 +31,10 @@ var (
 // Methods that the leader serves.
 var (
 	// The response of heartbeatMethod tells a node of its removal.
-	heartbeatMethod = transport.Method[heartbeatRequest, heartbeatResponse]{
+	heartbeatMethod = transport.Method[control.Heartbeat, heartbeatResponse]{
 		Name: "metadata.Heartbeat", AllowsRemovedCaller: true,
 	}
-	operationMethod = transport.Method[operation, operationResponse]{Name: "metadata.Execute"}
+	operationMethod = transport.Method[control.Operation, control.OperationResponse]{Name: "metadata.Execute"}
 	statusMethod    = transport.Method[statusRequest, statusResponse]{Name: "metadata.Status"}
 	countersMethod  = transport.Method[countersRequest, countersResponse]{
 		Name: "metadata.Counters", ExtraHoldTime: barrierTimeout,
@@ -90,37 +91,6 @@ type pingResponse struct {
 
 type snapshotResponse struct{ Snapshot []byte }
 
-type heartbeatRequest struct {
-	Process   model.Process
-	Version   uint64
-	ClockSkew time.Duration
-	Status    state.NodeStatus
-	// Time is the node's cluster time before it built Status.
-	Time model.Time `cbor:",omitempty"`
-	// LatestFormat is the latest format version that the process reads.
-	LatestFormat model.FormatVersion
-	// Groups lists the Raft groups that the node leads.
-	Groups []groupReport `cbor:",omitempty"`
-	// Detours lists the addresses that the node reaches only through another node.
-	Detours []string `cbor:",omitempty"`
-	// Round is that of the last heartbeatResponse before the node built Status.
-	Round uint64 `cbor:",omitempty"`
-	// UnreachablePeers lists the members that failed the node's last round of probes, if another passed it.
-	UnreachablePeers []model.NodeID `cbor:",omitempty"`
-	// IsClockDisputed asks the leader to compare its clock with the members', and to respond at once.
-	IsClockDisputed bool `cbor:",omitempty"`
-	// IsStopping is true in the last heartbeat of a process.
-	IsStopping bool `cbor:",omitempty"`
-}
-
-type groupReport struct {
-	Group  consensus.GroupID
-	Term   uint64
-	Voters []model.NodeID
-	// IsSettled is consensus.GroupStatus.IsSettled.
-	IsSettled bool `cbor:",omitempty"`
-}
-
 type heartbeatResponse struct {
 	consensus.Redirect
 	Deltas [][]byte
@@ -131,22 +101,6 @@ type heartbeatResponse struct {
 	Round uint64 `cbor:",omitempty"`
 	// IsOwnReading is true in the response to the leader's own heartbeat, so no other process receives it.
 	IsOwnReading bool `cbor:",omitempty"`
-}
-
-type operationResponse struct {
-	consensus.Redirect
-	// Version is the first version that reflects the outcome.
-	Version   uint64
-	Rejection string `cbor:",omitempty"`
-	// Stream is the result of OpenStream, and Rules that of ChangeIdentity.
-	Stream *state.Stream        `cbor:",omitempty"`
-	Rules  *model.IdentityRules `cbor:",omitempty"`
-	// ExpiredAt is the leader's time if a command was past its deadline and has never been applied.
-	ExpiredAt model.Time `cbor:",omitempty"`
-	// IsBaseStale is true if a command was not applied because another may have followed its base version.
-	// IsSuperseded is true if one is known to have.
-	IsBaseStale  bool `cbor:",omitempty"`
-	IsSuperseded bool `cbor:",omitempty"`
 }
 
 type statusResponse struct {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -22,15 +23,15 @@ type clusterRecord struct {
 	Members []*state.Member
 	// LogStart is State.getLogStart. It is zero, and Overrides is nil, if a node of format version 5 has built or
 	// forwarded the record.
-	LogStart  model.Time `cbor:",omitempty"`
-	Overrides *overrides `cbor:",omitempty"`
+	LogStart  model.Time         `cbor:",omitempty"`
+	Overrides *control.Overrides `cbor:",omitempty"`
 	// Version4Expiry is only read, by migrateState.
 	Version4Expiry *state.Expiry `cbor:",omitempty"`
 }
 
 func newClusterRecord(state *state.State) *clusterRecord {
 	record := &clusterRecord{Version: state.Version, Configuration: state.GetConfiguration()}
-	record.LogStart, record.Overrides = getLogStart(state), getOverrides(state)
+	record.LogStart, record.Overrides = getLogStart(state), control.GetOverrides(state)
 	record.MetadataGroup = state.MetadataGroup
 	record.MetadataGroup.Leader = ""
 	for _, member := range state.LookUpMembers(state.MetadataGroup.ListNodes()) {

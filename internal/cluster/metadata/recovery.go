@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
@@ -136,7 +137,8 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		return err
 	}
 	if s.getMoveStatus().IsWaiting {
-		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node", ErrRejected)
+		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node",
+			control.ErrRejected)
 	}
 	if s.record.Load() != nil && !s.hasLeaderContact() {
 		s.runDiscoveryRound(ctx) // It finds the members that have just moved.
@@ -147,7 +149,7 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	} else if err != nil {
 		return err
 	}
-	if _, err := s.executeOperation(ctx, operation{DeclareLost: nodes}); err != nil {
+	if _, err := s.executeOperation(ctx, control.Operation{DeclareLost: nodes}); err != nil {
 		return err
 	}
 	s.waitForRegistrations(ctx, moved)
@@ -237,7 +239,7 @@ func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID)
 // checkDeclaration returns the error of checkNodesLost as an ErrRejected.
 func (s *Service) checkDeclaration(ctx context.Context, state *state.State, lost []model.NodeID) error {
 	if err := s.checkNodesLost(ctx, state, lost); err != nil {
-		return fmt.Errorf("%w: %w", ErrRejected, err)
+		return fmt.Errorf("%w: %w", control.ErrRejected, err)
 	}
 	return nil
 }
@@ -339,7 +341,7 @@ func (s *Service) checkNodesLost(ctx context.Context, current *state.State, node
 	if current.Version == 0 && len(current.Members) > 0 {
 		return nil // state lists only the members of the metadata group.
 	}
-	return checkNodesKnown(current, nodes...)
+	return control.CheckNodesKnown(current, nodes...)
 }
 
 // forceGroup lets group continue on its other replicas if it has no quorum without lost.
@@ -354,7 +356,7 @@ func (s *Service) forceGroup(
 	case len(group.Founders) == 0:
 		return nil
 	case survivorCount == 0 && current.Version == 0:
-		return fmt.Errorf("%w: this node has no copy of the metadata: use another node", ErrRejected)
+		return fmt.Errorf("%w: this node has no copy of the metadata: use another node", control.ErrRejected)
 	case survivorCount == 0:
 		members = slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool { return member.IsDown })
 	}

@@ -1,11 +1,13 @@
 package metadata
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -136,10 +138,16 @@ func TestRefusalInTheLastHeartbeatSurvivesAQuickRestart(t *testing.T) {
 		leader, others := c.findLeader()
 		base, process := leader.GetState(), others[0].self.Process
 		refusal := model.TimeRange{From: base.GetFinalRefusalsEnd(), To: base.GetFinalRefusalsEnd() + 1}
-		heard := &observedNode{process: process, refusals: state.RefusalHistory{refusal}, accountedEnd: base.Time}
-		next := base.Clone()
-		next.EditMember(process.Node).Process.RunID++
-		(&controller{nodes: map[model.NodeID]*observedNode{process.Node: heard}}).assumeRefusals(base, next)
+		successor := control.New(slog.New(slog.DiscardHandler), 0)
+		status := state.NodeStatus{Refusals: state.RefusalHistory{refusal}}
+		successor.RecordHeartbeat(&control.Heartbeat{Process: process, Time: base.Time, Status: status}, 0)
+		restart := &control.Registration{
+			Member: others[0].self, Replaces: process.RunID, LatestFormat: model.LatestFormatVersion,
+		}
+		restart.Member.Process.RunID++
+		call := control.Call{Request: &control.Operation{Register: restart}, Response: &control.OperationResponse{}}
+		next := successor.BuildNextVersion(base, control.Input{Time: base.Time, Calls: []control.Call{call}})
+		require.True(t, next.IsRegistered(restart.Member.Process))
 		require.True(t, next.Refusals.CoversRange(refusal))
 	})
 }
@@ -186,7 +194,7 @@ func (c *testCluster) requireMarksEnd(current *state.State, faultEnd model.Time)
 	end := faultEnd.Add(current.Settings.Window + 45*time.Second)
 	require.True(c, current.MayAllBePartial(model.TimeRange{From: faultEnd, To: end.Add(-2 * time.Second)}),
 		current.Refusals)
-	require.False(c, current.MayBePartial(end.Add(2*state.DownTimeout+reconnectAllowance)), current.Refusals)
+	require.False(c, current.MayBePartial(end.Add(2*state.DownTimeout+control.ReconnectAllowance)), current.Refusals)
 }
 
 func TestRefusalAndRejectionMarkFromAWindowBeforeUntilAWindowAnd45SecondsAfter(t *testing.T) {

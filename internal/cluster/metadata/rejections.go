@@ -1,9 +1,6 @@
 package metadata
 
 import (
-	"maps"
-	"slices"
-
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -33,22 +30,4 @@ func (s *Service) listPendingRejections() state.RejectionPeriods {
 	}
 	s.refusals.pendingRejections = s.refusals.pendingRejections.DeleteRanges(isReported)
 	return s.refusals.pendingRejections
-}
-
-func addReportedRejections(state *state.State, node *observedNode) {
-	for _, service := range slices.Sorted(maps.Keys(node.rejections)) {
-		for _, times := range node.rejections[service] {
-			state.Rejections.Periods = state.Rejections.Periods.AddRange(service, times, state)
-		}
-	}
-}
-
-// updateRejections must precede AdvanceFrontier.
-func (c *controller) updateRejections(state *state.State) {
-	for _, member := range state.ListMembers() {
-		addReportedRejections(state, c.nodes[member.Process.Node])
-	}
-	state.Rejections.Periods = state.Rejections.Periods.DeleteRanges(func(_ string, times model.TimeRange) bool {
-		return state.IsRejectionObsolete(times)
-	})
 }

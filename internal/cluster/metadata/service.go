@@ -79,7 +79,7 @@ type Service struct {
 	// discoveredAddresses maps a model.NodeID to the last address that the node has given in a discovery call.
 	discoveredAddresses sync.Map
 	liveAddresses       atomic.Pointer[addressSet]
-	// unreachablePeers is nil or the value of heartbeatRequest.UnreachablePeers.
+	// unreachablePeers is nil or the value of Heartbeat.UnreachablePeers.
 	unreachablePeers atomic.Pointer[[]model.NodeID]
 	// schedulingDelay is the value of NodeStatus.SchedulingDelay.
 	schedulingDelay atomic.Int64

@@ -2,84 +2,12 @@ package metadata
 
 import (
 	"context"
-	"fmt"
-	"maps"
 
-	"flowdedup/internal/cluster/quota"
-	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/control"
 )
 
-// ServiceLimitChange is an operator's choice for one service.
-type ServiceLimitChange struct {
-	Service string
-	// Mode quota.Automatic deletes the service's limit.
-	Mode           quota.Mode
-	SpansPerSecond float64
-}
-
 // SetServiceLimit replaces the limit of a service.
-func (s *Service) SetServiceLimit(ctx context.Context, change ServiceLimitChange) error {
-	_, err := s.executeOperation(ctx, operation{SetServiceLimit: &change})
+func (s *Service) SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error {
+	_, err := s.executeOperation(ctx, control.Operation{SetServiceLimit: &change})
 	return err
-}
-
-func setServiceLimit(state *state.State, change *ServiceLimitChange) error {
-	name, manualCount := quota.NormalizeName(change.Service), 0
-	for other, limit := range state.ServiceLimits {
-		if other != name && limit.Mode != quota.Automatic {
-			manualCount++
-		}
-	}
-	switch {
-	case change.Mode == quota.Automatic:
-		delete(state.ServiceLimits, name)
-	case manualCount >= quota.MaxLimitCount:
-		return fmt.Errorf("operators have set the limits of %d services, which is the maximum", manualCount)
-	case change.Mode == quota.Fixed && change.SpansPerSecond == 0:
-		state.ServiceLimits[name] = &quota.Limit{Mode: quota.Fixed, Since: state.Time}
-	default:
-		state.ServiceLimits[name] = &quota.Limit{
-			Mode: change.Mode, Since: state.Time, SpansPerSecond: change.SpansPerSecond, AdmittedShare: 1,
-		}
-	}
-	return nil
-}
-
-// addDeliveries counts each report of node once, however many heartbeats have it.
-func (c *controller) addDeliveries(node *observedNode, report *quota.Report) {
-	if report == nil || report.EndTime <= node.usageEnd {
-		return
-	}
-	if report.EndTime > c.previousLeaderEnd { // Otherwise that leader has counted the report.
-		for name, delivery := range report.Deliveries {
-			c.deliveries.Add(name, delivery)
-		}
-	}
-	node.usageEnd = report.EndTime
-}
-
-func (c *controller) updateServiceLimits(current *state.State) {
-	report := &quota.Report{Services: map[string]*quota.Usage{}}
-	for _, member := range current.ListMembers() {
-		node := c.nodes[member.Process.Node]
-		if node == nil || node.status.Usage == nil {
-			if !member.IsDown && !c.hasUsage {
-				return // A new leader would take the missing capacity for a shortage.
-			}
-		} else if !member.IsDown {
-			report.Add(node.status.Usage)
-		}
-	}
-	c.hasUsage, report.Deliveries, c.deliveries = true, c.deliveries, nil
-	previous := maps.Clone(current.ServiceLimits)
-	current.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
-		Time: current.Time, Settings: current.Settings, Retention: current.Limits.Retention, Cursor: current.Cursor,
-		IsStoringBehind: current.IsBehind() && current.IsLagInStoring(), Snapshot: current.ServiceHistory, Report: report,
-	}, current.ServiceLimits)
-	for name, limit := range state.DiffMaps(previous, current.ServiceLimits) {
-		if limit.IsActive() != previous[name].IsActive() {
-			c.logger.Warn("a service's limit changed", "service", name, "is_limited", limit.IsActive(),
-				"reason", limit.GetReason())
-		}
-	}
 }

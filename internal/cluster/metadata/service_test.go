@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/cluster/transport"
@@ -157,11 +158,11 @@ func TestLeaderFailureMarksOnlyLeaderDown(t *testing.T) {
 				require.False(c, state.Members[node.getID()].IsDown)
 			}
 			require.Empty(c, state.Refusal)
-			return countLoads(state)[leader.getID()].isEmpty()
+			return control.CountLoads(state)[leader.getID()].IsEmpty()
 		})
 		c.world.Heal()
 		c.waitUntil("the node has partitions again", func() bool {
-			return countLoads(others[0].GetState())[leader.getID()].partitionCount > 0
+			return control.CountLoads(others[0].GetState())[leader.getID()].PartitionCount > 0
 		})
 	})
 }
@@ -196,9 +197,9 @@ func TestConfigurationChangesReachEveryNode(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		require.ErrorIs(c, c.nodes[3].SetLimits(c.newContext(), model.Limits{Retention: -time.Hour}), ErrRejected)
+		require.ErrorIs(c, c.nodes[3].SetLimits(c.newContext(), model.Limits{Retention: -time.Hour}), control.ErrRejected)
 		require.NoError(c, c.nodes[3].SetLimits(c.newContext(), model.Limits{Retention: time.Hour}))
-		rules, err := c.nodes[3].ChangeIdentity(c.newContext(), IdentityChange{TagKeys: new([]string)})
+		rules, err := c.nodes[3].ChangeIdentity(c.newContext(), control.IdentityChange{TagKeys: new([]string)})
 		require.NoError(c, err)
 		c.requireProgress(c.nodes...)
 		for _, node := range c.nodes {
@@ -310,7 +311,7 @@ func TestInterruptedDeclareLostIsCompleted(t *testing.T) {
 		survivor, lost := c.nodes[2], []model.NodeID{"node0", "node1"}
 		state := survivor.GetState()
 		require.NoError(c, survivor.forceGroup(c.newContext(), state, consensus.MetadataGroup, &state.MetadataGroup, lost))
-		_, err := survivor.executeOperation(c.newContext(), operation{DeclareLost: lost})
+		_, err := survivor.executeOperation(c.newContext(), control.Operation{DeclareLost: lost})
 		require.NoError(c, err)
 		c.waitForGroupLeaders(survivor)
 	})
@@ -352,7 +353,7 @@ func TestReplicaWithOldMembershipIsNotForced(t *testing.T) {
 func TestVoterThatLeftAndIsDesiredAgainDoesNotPreventForcing(t *testing.T) {
 	t.Parallel()
 	current := statetest.NewState(t, 4)
-	deleteMember(current, "node2")
+	control.DeleteMember(current, "node2")
 	var status consensus.GroupStatus
 	for _, node := range []model.NodeID{"node1", "node2", "node3"} {
 		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
@@ -367,14 +368,15 @@ func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
 		state := c.nodes[0].GetState().Clone()
-		require.NoError(c, declareLost(state, []model.NodeID{"node2"}))
+		require.NoError(c, control.DeclareLost(state, []model.NodeID{"node2"}))
 		// A replica that replaces the lost one on the same node inherits its store ID.
 		status := c.nodes[0].group.GetStatus()
 		status.Leader = ""
 		require.Equal(c, []model.NodeID{"node2"}, listBlockingNodes(state, &state.MetadataGroup, status))
 		readded := c.nodes[2].self
 		readded.Process.StoreID += 1000
-		require.NoError(c, registerMember(state, newRegistration(readded, 0)))
+		require.NoError(c, control.RegisterMember(state,
+			&control.Registration{Member: readded, LatestFormat: model.LatestFormatVersion}))
 		require.Empty(c, listBlockingNodes(state, &state.MetadataGroup, status))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
@@ -145,7 +146,7 @@ func (r *clusterRecord) restoreLaterSettings(state *state.State) {
 	if state.Version != 0 && r.Version > state.Version {
 		state.Limits, state.Identity = later.Limits, later.Identity
 		if r.Overrides != nil {
-			setOverrides(state, r.Overrides)
+			control.SetOverrides(state, r.Overrides)
 		}
 		for _, loss := range later.Losses {
 			state.AddLossRange(loss)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
@@ -102,7 +103,7 @@ func TestStaleCopyKeepsALaterServiceLimit(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
-			return survivors[0].SetServiceLimit(c.newContext(), ServiceLimitChange{Service: "batch", Mode: quota.Fixed})
+			return survivors[0].SetServiceLimit(c.newContext(), control.ServiceLimitChange{Service: "batch", Mode: quota.Fixed})
 		})
 		require.True(c, state.ServiceLimits["batch"].IsActive())
 	})
@@ -113,12 +114,12 @@ func TestStaleCopyKeepsTheEndOfADrainAndOfAServiceLimit(t *testing.T) {
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		setOverrides := func(isDraining bool, mode quota.Mode) error {
 			return errors.Join(survivors[0].SetDraining(c.newContext(), "node5", isDraining),
-				survivors[0].SetServiceLimit(c.newContext(), ServiceLimitChange{Service: "batch", Mode: mode}))
+				survivors[0].SetServiceLimit(c.newContext(), control.ServiceLimitChange{Service: "batch", Mode: mode}))
 		}
 		require.NoError(c, setOverrides(true, quota.Fixed))
 		time.Sleep(10 * time.Second)
 		state := c.recoverFromStaleCopy(survivors, lost, func() error { return setOverrides(false, quota.Automatic) })
-		require.Equal(c, &overrides{}, getOverrides(state))
+		require.Equal(c, &control.Overrides{}, control.GetOverrides(state))
 	})
 }
 

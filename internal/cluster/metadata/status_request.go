@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/notify"
 )
@@ -76,7 +77,7 @@ func (s *Service) requestStatus(
 			return nil, err
 		}
 	}
-	timeout := overdueHeartbeatAge + s.GetState().GetHeartbeatExtension()
+	timeout := control.OverdueHeartbeatAge + s.GetState().GetHeartbeatExtension()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, max(time.Until(deadline)-statusResponseTime, 0))
 	}
@@ -97,10 +98,10 @@ func (l *leader) handleStatus(ctx context.Context, request *statusRequest) (*sta
 	if state.Version == 0 {
 		return nil, consensus.ErrNotLeader // The replica was reset during refreshReports.
 	}
-	status := l.controller.describeCluster(state, l.getMonotonicTime())
+	status := l.controller.DescribeCluster(state, l.getMonotonicTime())
 	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
 	for _, member := range state.ListMembers() {
-		if l.controller.lacksReport(member, round) {
+		if l.controller.LacksReport(member, round) {
 			status.SilentNodes = append(status.SilentNodes, member.Process.Node)
 		}
 	}
@@ -115,11 +116,11 @@ func (l *leader) refreshReports(ctx context.Context, timeout time.Duration) (rou
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state, round := l.machine.getState(), l.round.Add(1)
-	if len(state.Members) <= promptClusterSize {
+	if len(state.Members) <= control.PromptClusterSize {
 		l.published.NotifyAll()
 	}
 	for node := range state.Members {
-		for ctx.Err() == nil && l.controller.lacksReport(l.machine.getState().Members[node], round) {
+		for ctx.Err() == nil && l.controller.LacksReport(l.machine.getState().Members[node], round) {
 			reported := l.reported.WatchNext()
 			l.mutex.Unlock()
 			_ = notify.Wait(ctx, reported)
@@ -127,13 +128,4 @@ func (l *leader) refreshReports(ctx context.Context, timeout time.Duration) (rou
 		}
 	}
 	return round
-}
-
-// lacksReport reports whether member is live, but its process has sent no heartbeat of round or a later one.
-func (c *controller) lacksReport(member *state.Member, round uint64) bool {
-	if !member.IsLive() {
-		return false
-	}
-	node := c.nodes[member.Process.Node]
-	return node == nil || node.process != member.Process || node.round < round
 }

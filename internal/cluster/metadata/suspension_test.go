@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 )
 
@@ -17,7 +18,7 @@ func TestLeaderWhoseTimeNobodyConfirmsAnswersHeartbeatsInTime(t *testing.T) {
 		node, start := nodes[index], time.Now()
 		c.world.Isolate(node.server)
 		node.server.SetClockOffset(time.Second)
-		_, err := node.leader.Load().handleHeartbeat(c.newContext(), &heartbeatRequest{})
+		_, err := node.leader.Load().handleHeartbeat(c.newContext(), &control.Heartbeat{})
 		require.NoError(c, err)
 		require.Less(c, time.Since(start), state.LeaderCallTimeout, "virtual time")
 	})

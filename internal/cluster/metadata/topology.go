@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/platform/model"
 )
 
 const routeCheckJitterPerNode = 2 * time.Millisecond
@@ -54,24 +53,4 @@ func (s *Service) isLiveAddress(current *state.State, address string) bool {
 // DrawRouteCheckDelay implements transport.Topology.
 func (s *Service) DrawRouteCheckDelay() time.Duration {
 	return rand.N(1 + time.Duration(len(s.GetState().Members))*routeCheckJitterPerNode)
-}
-
-// listCutOffNodes returns the value of ClusterStatus.CutOffNodes.
-func (c *controller) listCutOffNodes(current *state.State) (nodes []model.NodeID) {
-	counts, highestCount := map[string]int{}, 1
-	for id, node := range c.nodes {
-		if member := current.Members[id]; member.IsLive() {
-			for _, address := range node.detours {
-				counts[address]++
-				counts[member.Address]++
-				highestCount = max(highestCount, counts[address], counts[member.Address])
-			}
-		}
-	}
-	for id, member := range current.Members {
-		if counts[member.Address] == highestCount {
-			nodes = append(nodes, id)
-		}
-	}
-	return state.SortNodes(nodes)
 }

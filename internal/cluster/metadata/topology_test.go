@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -51,12 +52,12 @@ func TestMemberThatReachesNoMetadataNodeGivesUpItsWork(t *testing.T) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
 		cutOff := c.nodes[4]
-		require.Positive(c, countLoads(cutOff.GetState())[cutOff.getID()].partitionCount)
+		require.Positive(c, control.CountLoads(cutOff.GetState())[cutOff.getID()].PartitionCount)
 		for _, founder := range c.nodes[:state.GroupSize] {
 			c.world.Partition(cutOff.server, founder.server)
 		}
 		time.Sleep(5 * time.Second)
-		require.Zero(c, countLoads(c.nodes[3].GetState())[cutOff.getID()].partitionCount)
+		require.Zero(c, control.CountLoads(c.nodes[3].GetState())[cutOff.getID()].PartitionCount)
 		require.Empty(c, c.nodes[3].ListIntermediaries(cutOff.self.Address))
 		require.Empty(c, c.nodes[3].ListIntermediaries("unknown:1"))
 	})

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -29,25 +30,8 @@ func (s *Service) migrateState(ctx context.Context) error {
 	}
 	s.config.Logger.Info("migrating the cluster", "from_format_version", base.FormatVersion,
 		"to_format_version", model.LatestFormatVersion)
-	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(buildMigratedState(base, s.getRecord()))})
-}
-
-// buildMigratedState returns the version that follows state.
-func buildMigratedState(state *state.State, record *clusterRecord) *state.State {
-	next := state.Clone()
-	next.Version++
-	if record.Version4Expiry != nil && len(next.Expiry.Gaps) == 0 {
-		next.Expiry = *record.Version4Expiry
-	}
-	next.Version5From = state.Settings.GetEpochStart(state.Frontier + 1)
-	if !state.AllowsFormat(model.FormatVersion4) {
-		next.Version4From = next.Version5From
-	}
-	setFormatVersion(next, model.LatestFormatVersion)
-	// These versions do not record every refusal, so one may have torn any trace that is open at the frontier.
-	from := state.GetFinalRefusalsEnd()
-	addRefusal(next, state, model.TimeRange{From: from, To: max(state.Time, from) + 1})
-	return next
+	return s.proposeEntry(ctx,
+		&entry{Delta: state.EncodeSnapshot(control.BuildMigratedState(base, s.getRecord().Version4Expiry))})
 }
 
 // encodeStoredSnapshot is EncodeSnapshot for the row that every replica derives itself. Before format version 5 that

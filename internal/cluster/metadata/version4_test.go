@@ -6,34 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 )
 
-func TestMigrationMarksOnlyTheWindowsThatAreOpenAtTheFrontier(t *testing.T) {
-	t.Parallel()
-	for _, version := range []model.FormatVersion{model.FormatVersion3, model.FormatVersion4} {
-		state := statetest.NewState(t, 3)
-		state.FormatVersion = version
-		window, end := state.Settings.Window, state.GetFinalRefusalsEnd()
-		migrated := buildMigratedState(state, &clusterRecord{})
-		require.Equal(t, model.LatestFormatVersion, migrated.FormatVersion)
-		require.Equal(t, version == model.FormatVersion3, migrated.HasSkippedVersion4())
-		require.True(t, migrated.MayAllBePartial(model.TimeRange{From: end.Add(-window), To: state.Time.Add(window)}))
-		require.False(t, migrated.MayBePartial(end.Add(-window)-1))
-	}
-}
-
 func TestMigrationKeepsTheDowntimeThatOnlyTheClusterRecordHas(t *testing.T) {
 	t.Parallel()
 	current := statetest.NewState(t, 3)
 	current.FormatVersion = model.FormatVersion4
-	advanceTime(current, current.Time.Add(day), 0)
+	control.AdvanceTime(current, current.Time.Add(day), 0)
 	loaded, err := state.ApplyDeltas(&state.State{}, encodeStoredSnapshot(current))
 	require.NoError(t, err)
 	require.Zero(t, loaded.Expiry)
-	require.Len(t, buildMigratedState(loaded, &clusterRecord{Version4Expiry: &current.Expiry}).Expiry.Gaps, 1)
+	require.Len(t, control.BuildMigratedState(loaded, &current.Expiry).Expiry.Gaps, 1)
 }
 
 func TestMigrationOmitsADownMemberAndAgesNoBucketByItsDowntime(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -60,7 +61,7 @@ func (s *Service) checkLeaderIsCurrent(ctx context.Context, record *clusterRecor
 	ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout)
 	defer cancel()
 	// A deposed leader cannot commit the operation.
-	response, err := s.sendOperation(ctx, operation{RunControlStep: true})
+	response, err := s.sendOperation(ctx, control.Operation{RunControlStep: true})
 	if err == nil && response.Version < record.Version {
 		return fmt.Errorf("%w: it has version %d, and nodes %v have version %d",
 			errOutdatedGroup, response.Version, record.MetadataGroup.Voters, record.Version)

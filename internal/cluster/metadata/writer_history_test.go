@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
@@ -41,7 +42,7 @@ func addTerms(state *state.State, firstID, count uint64) *state.State {
 // writeStream opens a stream in state, with a request at state.Time.
 func (f *historyFixture) writeStream(state *state.State) model.StreamID {
 	writer := state.Members["node0"].Process
-	stream, err := openStream(state, writer, state.Members["node1"].Process)
+	stream, err := control.OpenStream(state, writer, state.Members["node1"].Process)
 	require.NoError(f, err)
 	require.True(f, f.RecordState(Incarnation{1, state}, writer))
 	f.logEnds[stream.ID] = state.Settings.GetEpoch(state.Time) + 1
@@ -53,8 +54,8 @@ func TestOldDiskHasNoExclusion(t *testing.T) {
 		f := newHistoryFixture(t)
 		cluster := addTerms(f.state, 100, termCount)
 		clear(cluster.Streams)
-		deleteMember(cluster, "node0")
-		deleteMember(cluster, "node1")
+		control.DeleteMember(cluster, "node0")
+		control.DeleteMember(cluster, "node1")
 		cluster.StartTerm(99, true)
 		require.Nil(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds), termCount)
 	}
@@ -98,7 +99,7 @@ func TestReleasedRequestsOfDroppedEntriesAreMarked(t *testing.T) {
 func TestRequestsBetweenDeclareLostAndTheEndOfTheLeaseAreExcluded(t *testing.T) {
 	f := newHistoryFixture(t)
 	cluster := f.state.Clone()
-	require.NoError(t, declareLost(cluster, []model.NodeID{"node0", "node1"}))
+	require.NoError(t, control.DeclareLost(cluster, []model.NodeID{"node0", "node1"}))
 	require.Nil(t, f.FindExclusion(Incarnation{1, cluster}, f.logEnds))
 	arrival := cluster.Time.Add(5 * time.Second)
 	f.logEnds[1] = cluster.Settings.GetEpoch(arrival) + 1

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
@@ -128,7 +129,7 @@ func (s *server) changeConfig(request *http.Request, output *query.ResponseStrea
 // applySettingsWithoutDeletion serves a request that has no base version, and so may be older than the last change. The
 // version that it has checked becomes the base, so that no longer retention can come in between.
 func (s *server) applySettingsWithoutDeletion(
-	ctx context.Context, limits model.Limits, identity metadata.IdentityChange, output *query.ResponseStream,
+	ctx context.Context, limits model.Limits, identity control.IdentityChange, output *query.ResponseStream,
 ) error {
 	for {
 		state, err := s.config.Metadata.FetchState(ctx)
@@ -148,11 +149,11 @@ func (s *server) applySettingsWithoutDeletion(
 	}
 }
 
-func (s *server) applySettings(ctx context.Context, limits model.Limits, identity metadata.IdentityChange) error {
+func (s *server) applySettings(ctx context.Context, limits model.Limits, identity control.IdentityChange) error {
 	limitsContext := ctx
-	if limits != (model.Limits{}) && identity != (metadata.IdentityChange{}) {
+	if limits != (model.Limits{}) && identity != (control.IdentityChange{}) {
 		state, err := s.config.Metadata.FetchState(ctx)
-		if err = cmp.Or(err, metadata.CheckSettings(state, limits, identity)); err != nil {
+		if err = cmp.Or(err, control.CheckSettings(state, limits, identity)); err != nil {
 			return fmt.Errorf("change the settings: %w", err)
 		}
 		limitsContext = metadata.WithLaterIdentityChange(ctx)
@@ -162,7 +163,7 @@ func (s *server) applySettings(ctx context.Context, limits model.Limits, identit
 			return fmt.Errorf("change limits: %w", err)
 		}
 	}
-	if identity != (metadata.IdentityChange{}) {
+	if identity != (control.IdentityChange{}) {
 		if _, err := s.config.Metadata.ChangeIdentity(ctx, identity); err != nil {
 			if limits != (model.Limits{}) {
 				err = describePartialChange(err, "the other settings were applied")
@@ -174,7 +175,7 @@ func (s *server) applySettings(ctx context.Context, limits model.Limits, identit
 }
 
 // convertChange validates change and splits it into the two metadata operations.
-func convertChange(change *api.ConfigChange) (limits model.Limits, identity metadata.IdentityChange, err error) {
+func convertChange(change *api.ConfigChange) (limits model.Limits, identity control.IdentityChange, err error) {
 	thresholds, err := model.SortDurationThresholds(api.ConvertDurations[time.Duration](change.DurationThresholds))
 	err = errors.Join(err, otlp.ValidateRules(&model.IdentityRules{TagKeys: change.TagKeys, NameRules: change.NameRules}))
 	if thresholds != nil {
@@ -195,7 +196,7 @@ func convertChange(change *api.ConfigChange) (limits model.Limits, identity meta
 	if change.NameRules != nil {
 		identity.NameRules = &change.NameRules
 	}
-	if err == nil && limits == (model.Limits{}) && identity == (metadata.IdentityChange{}) {
+	if err == nil && limits == (model.Limits{}) && identity == (control.IdentityChange{}) {
 		err = errors.New("the request names no setting to change")
 	}
 	if change.ExpectedNameRules != nil {
@@ -279,8 +280,8 @@ func (s *server) checkNodeAction(ctx context.Context, action api.NodeAction, nod
 	case err != nil:
 		return err
 	case action == api.RemoveNodes:
-		return metadata.CheckRemoval(state, nodes)
+		return control.CheckRemoval(state, nodes)
 	default:
-		return metadata.CheckDraining(state, nodes, action == api.DrainNodes)
+		return control.CheckDraining(state, nodes, action == api.DrainNodes)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
@@ -24,8 +25,8 @@ type Metadata interface {
 	GetClusterStatus(ctx context.Context) (*state.ClusterStatus, error)
 	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.BlockedGroup
 	SetLimits(ctx context.Context, limits model.Limits) error
-	ChangeIdentity(ctx context.Context, change metadata.IdentityChange) (*model.IdentityRules, error)
-	SetServiceLimit(ctx context.Context, change metadata.ServiceLimitChange) error
+	ChangeIdentity(ctx context.Context, change control.IdentityChange) (*model.IdentityRules, error)
+	SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
 	CreateCluster(ctx context.Context) error

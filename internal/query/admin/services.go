@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"slices"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest/usage"
@@ -59,7 +59,7 @@ func (s *server) changeServiceLimit(request *http.Request, output *query.Respons
 	if err := decodeRequest(request, &body); err != nil {
 		return err
 	}
-	change := metadata.ServiceLimitChange{Service: body.Service, Mode: quota.Mode(body.Mode)}
+	change := control.ServiceLimitChange{Service: body.Service, Mode: quota.Mode(body.Mode)}
 	switch isFixed := change.Mode == quota.Fixed; {
 	case body.Service == "":
 		return query.NewError(http.StatusBadRequest, "the request names no service")

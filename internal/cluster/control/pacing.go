@@ -1,0 +1,95 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/model"
+)
+
+const (
+	// The rate of finishing is the highest mean over finishInterval within MaxExcessLag, so that a stall does not hide it.
+	finishInterval = 15 * time.Second
+	// Below both of these rates, of one node and of the cluster, a lag is not caused by the number of spans.
+	minSpanRate        = 10_000
+	minClusterSpanRate = 100 * minSpanRate
+)
+
+// pacer derives State.MaxSpanRate from the work that the cluster owes: the spans that it has acknowledged but not
+// decided. That grows with each acknowledgement, whereas the lag shows them only a window later.
+type pacer struct {
+	// history has a sample for each control step since the cursor, and for at least MaxExcessLag.
+	history []pacingSample
+	// counts has the last Counters.SpansAccepted of each process.
+	counts map[model.Process]uint64
+}
+
+type pacingSample struct {
+	time model.Time
+	// accepted counts the spans since the leader started, and finished those of them before State.CompleteCursor.
+	accepted, finished float64
+	// busiest sums the spans of the node with the most in each step.
+	busiest float64
+}
+
+// findSample returns the last sample at or before moment, or the first one.
+func (p *pacer) findSample(moment model.Time) pacingSample {
+	index, _ := slices.BinarySearchFunc(p.history, moment+1, func(sample pacingSample, target model.Time) int {
+		return int(sample.time - target)
+	})
+	return p.history[max(index-1, 0)]
+}
+
+func (p *pacer) addSample(current *state.State, nodes map[model.NodeID]*observedNode) {
+	sample, counts, maxIncrease := pacingSample{}, make(map[model.Process]uint64, len(nodes)), 0.0
+	if len(p.history) > 0 {
+		sample = p.history[len(p.history)-1]
+	}
+	for _, node := range nodes {
+		count := node.status.Counters.SpansAccepted
+		if previous, isKnown := p.counts[node.process]; isKnown && count > previous {
+			sample.accepted, maxIncrease = sample.accepted+float64(count-previous), max(maxIncrease, float64(count-previous))
+		}
+		if node.hasReported {
+			counts[node.process] = count
+		}
+	}
+	sample.time, sample.busiest = current.Time, sample.busiest+maxIncrease
+	p.history, p.counts = append(p.history, sample), counts
+	p.history[len(p.history)-1].finished = p.findSample(current.CompleteCursor).accepted
+	// At a higher lag everything is refused, and the history is of no use.
+	for oldest := current.Time.Add(-current.Settings.Window - 2*state.MaxExcessLag); p.history[0].time < oldest; {
+		p.history = p.history[1:]
+	}
+}
+
+// getMaxSpanRate returns the limit for each node, or 0 for none.
+func (p *pacer) getMaxSpanRate(current *state.State) float64 {
+	latest := p.history[len(p.history)-1]
+	if !current.IsBehind() {
+		return 0
+	} else if current.CompleteCursor.Add(-finishInterval) < p.history[0].time {
+		return current.MaxSpanRate // A new leader has not seen enough spans finish.
+	}
+	finishRate := 0.0
+	for _, sample := range p.history {
+		if current.Time.Sub(sample.time) <= state.MaxExcessLag {
+			earlier := p.findSample(sample.time.Add(-finishInterval))
+			finishRate = max(finishRate, (sample.finished-earlier.finished)/finishInterval.Seconds())
+		}
+	}
+	// A pipeline that has finished this little has had no spans before, or is stalled. Neither shows its capacity.
+	const maxOwedMultiple = 8
+	owed := latest.accepted - latest.finished
+	if owed > maxOwedMultiple*(latest.finished-p.findSample(current.Time.Add(-state.MaxExcessLag)).finished) {
+		return current.MaxSpanRate
+	}
+	targetAge := current.Settings.Window + state.GetNormalLag(current) + current.GetTargetLag()
+	clusterRate := 2*finishRate - owed/targetAge.Seconds()
+	earlier := p.findSample(current.Time.Add(-finishInterval))
+	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),
+		1/float64(len(current.Members)))
+	minRate := min(minSpanRate, minClusterSpanRate/float64(len(current.Members)))
+	return max(max(clusterRate, finishRate/2)*busiestShare, minRate)
+}
