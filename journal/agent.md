@@ -14,7 +14,7 @@ span, and waited 10 s or more for a paused node.
 | The deadline | A check before the append, or within it | Within it, under the lock that assigns the arrival time. A pause can follow any earlier check. |
 | A silent node | A fixed timeout, or a comparison with the standby | The comparison, counted in ticks. A timeout of 0.3 s would move every pending request in an overload, on a slow network, and after a pause of the agent. |
 | Sharing memory and the spool | Evict the largest service, a fixed quota, or a multiple of the free space | The multiple. A spooled request cannot be evicted, and a quota needs the number of services. |
-| Spool layout | Segments with a cursor, or a file for each service of a request | Files. They cost two syncs a request, but need no recovery, and dropping a service is `unlink` from another process, so the agent needs no administrative port. |
+| Spool layout | Segments with a cursor, or a file for each service of a request | Files. They cost two syncs a request, and more with several services, but need no index, and dropping a service is `unlink` from another process, so the agent needs no administrative port. |
 | Compression | zstd (2.7 to 4.8 µs a span in a prototype), or snappy | Snappy. zstd alone would cost as much as the whole agent. The bytes on the wire were not measured. |
 
 ## Repeats

@@ -147,3 +147,19 @@ func TestFloodIsLimitedAlthoughItsSpansTakeMemoryLate(t *testing.T) {
 func TestFloodThatFillsTheMemoryInFiveSecondsIsLimitedFirst(t *testing.T) {
 	knownissues.ExpectFailure(t, checkMemoryFlood(5*time.Second))
 }
+
+// checkLogFlood starts a flood that fills the logs in 20 s, after clusterAge of a new cluster's usual traffic.
+func checkLogFlood(clusterAge time.Duration) error {
+	cluster := newTestCluster()
+	cluster.runFor(clusterAge)
+	cluster.services["flood"] = &Usage{Spans: 60_000, Bytes: 150e6}
+	return cluster.checkFill(time.Minute)
+}
+
+func TestFloodAfterHalfAMinuteOfANewClusterIsLimitedFirst(t *testing.T) {
+	require.NoError(t, checkLogFlood(30*time.Second))
+}
+
+func TestFloodFromTheFirstSecondOfANewClusterIsLimitedFirst(t *testing.T) {
+	knownissues.ExpectFailure(t, checkLogFlood(0))
+}

@@ -2,6 +2,7 @@ package mask
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/test/knownissues"
 )
 
 const (
@@ -131,6 +133,23 @@ func TestMalformedRequestIsAnError(t *testing.T) {
 	}
 	require.NoError(t, maskNested(otlp.MaxNesting))
 	require.ErrorIs(t, maskNested(otlp.MaxNesting+1), otlp.ErrTooDeep)
+}
+
+func TestMaskingManyValuesAllocatesFewCopiesOfTheRequest(t *testing.T) {
+	traces := ptrace.NewTraces()
+	span := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+	values := span.Attributes().PutEmptySlice("numbers")
+	for range 100_000 {
+		values.AppendEmpty().SetInt(4111111111111111)
+	}
+	request, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(t, err)
+	size := otlptest.MeasureAllocation(func() { _, err = New(Config{}).MaskRequest(request) })
+	require.NoError(t, err)
+	if size > 8*len(request) {
+		err = fmt.Errorf("masking a request of %d bytes allocates %d bytes", len(request), size)
+	}
+	knownissues.ExpectFailure(t, err)
 }
 
 func FuzzMaskedRequestIsValid(f *testing.F) {
