@@ -52,7 +52,7 @@ type Appender interface {
 	GetRules() model.EpochRules
 }
 
-// CommitTracker learns of each wait for a commit. *metadata.Service implements it.
+// CommitTracker learns of each wait for a commit.
 type CommitTracker interface {
 	// CorrectSuspension precedes the append, which takes the time of arrival.
 	CorrectSuspension() error

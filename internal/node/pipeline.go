@@ -5,6 +5,8 @@ import (
 	"net"
 
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/clock"
+	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/agentapi"
@@ -173,8 +175,9 @@ func (p *pipeline) startReceiver() error {
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
-		CommitTracker: n.metadata, Frames: frame.NewStore(n.MemoryBudget/frameMemoryDivisor, p.streams.NewDictionary),
-		GRPCListener: grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
+		CommitTracker: commitTracker{n.metadata.Clock, n.metadata},
+		Frames:        frame.NewStore(n.MemoryBudget/frameMemoryDivisor, p.streams.NewDictionary),
+		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
@@ -247,4 +250,10 @@ func (p *pipeline) getNodeStatus() state.NodeStatus {
 
 		HasInvalidCertificate: p.node.Guard != nil && !p.node.Guard.IsCertificateValid(),
 	}
+}
+
+// commitTracker implements ingest.CommitTracker.
+type commitTracker struct {
+	*clock.Clock
+	*metadata.Service
 }

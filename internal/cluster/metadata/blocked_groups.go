@@ -8,8 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
 
@@ -32,7 +34,7 @@ type BlockedGroup struct {
 func (s *Service) ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*BlockedGroup {
 	current := s.GetLastKnownState()
 	groups := maps.Collect(current.IterateGroups)
-	return callEach(ctx, ids, state.PeerCallTimeout,
+	return transport.CallEach(ctx, ids, state.PeerCallTimeout,
 		func(ctx context.Context, id consensus.GroupID) (*BlockedGroup, error) {
 			if groups[id] == nil || len(groups[id].Voters) == 0 {
 				return nil, nil
@@ -51,10 +53,10 @@ func (s *Service) probeGroup(
 		return nil
 	}
 	// A founder that has its directory, and no quarantined store, has yet to create the group.
-	isFounder := func(ping *pingResponse) bool {
+	isFounder := func(ping *clock.Ping) bool {
 		return slices.Contains(group.Founders, state.Replica{Node: ping.Process.Node, StoreID: ping.Process.StoreID})
 	}
-	pings := s.pingMembers(ctx, members, state.PeerCallTimeout)
+	pings := s.Clock.PingMembers(ctx, members, state.PeerCallTimeout)
 	if len(pings) < len(members) || !blockage.HasQuarantine && slices.ContainsFunc(pings, isFounder) {
 		return nil
 	}

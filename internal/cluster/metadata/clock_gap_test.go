@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -62,7 +63,7 @@ func (c *testCluster) requireCorrectArrivals(nodes ...*testNode) {
 	c.Helper()
 	for range 30 {
 		for _, node := range nodes {
-			require.NoError(c, node.CorrectSuspension())
+			require.NoError(c, node.Clock.CorrectSuspension())
 			require.InDelta(c, time.Now().UnixMilli(), int64(node.GetTime()), 100, node.getID())
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -105,7 +106,7 @@ func TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime(t *testing.T)
 	runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
 		c.world.Isolate(faulty.server)
 		faulty.advanceClocks(55 * time.Second)
-		require.ErrorIs(c, faulty.CorrectSuspension(), errTimeUnconfirmed)
+		require.ErrorIs(c, faulty.Clock.CorrectSuspension(), clock.ErrTimeUnconfirmed)
 		faulty.RecordRefusal()
 		// The clocks of two nodes can differ by a few milliseconds, and the period starts at the refusing node's time.
 		refusedAt := max(faulty.GetTime(), others[0].GetTime())
@@ -131,7 +132,7 @@ func TestPauseThatMarksNoMemberDownCountsAsRefusal(t *testing.T) {
 	t.Parallel()
 	for _, duration := range []time.Duration{3100 * time.Millisecond, 5500 * time.Millisecond} {
 		runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
-			pause := model.TimeRange{From: faulty.GetTime().Add(2 * clockPollInterval)}
+			pause := model.TimeRange{From: faulty.GetTime().Add(2 * clock.PollInterval)}
 			pauseNodes(duration, faulty)
 			pause.To = others[0].GetTime()
 			c.requireCorrectArrivals(c.nodes...)
@@ -156,7 +157,7 @@ func TestShortPauseMarksNothing(t *testing.T) {
 func (c *testCluster) requireTimeAfterUncheckedJump(jump time.Duration, nodes ...*testNode) {
 	c.Helper()
 	for _, node := range nodes {
-		require.NoError(c, node.CorrectSuspension())
+		require.NoError(c, node.Clock.CorrectSuspension())
 		lead := node.GetTime().Sub(model.Time(time.Now().UnixMilli()))
 		require.True(c, lead >= -state.ClockTolerance &&
 			lead <= jump+state.ClockTolerance, "%s leads by %s", node.getID(), lead)
@@ -208,7 +209,7 @@ func TestOnlyAJumpOfAllLiveVotersMovesClusterTime(t *testing.T) {
 	}
 }
 
-// pingDroppingNetwork discards the writes that contain a call of pingMethod while isEnabled is true.
+// pingDroppingNetwork discards the writes that contain a call of PingMethod while isEnabled is true.
 type pingDroppingNetwork struct {
 	host.Network
 	isEnabled *atomic.Bool
@@ -228,7 +229,7 @@ func (n pingDroppingNetwork) Dial(ctx context.Context, address string) (net.Conn
 }
 
 func (c pingDroppingConn) Write(data []byte) (int, error) {
-	methodID := binary.LittleEndian.AppendUint32(nil, uint32(xxh3.HashString(pingMethod.Name)))
+	methodID := binary.LittleEndian.AppendUint32(nil, uint32(xxh3.HashString(clock.PingMethod.Name)))
 	if c.isEnabled.Load() && bytes.Contains(data, methodID) {
 		return len(data), nil
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/simhost"
 )
@@ -52,9 +53,9 @@ func TestProcessStopsAfterAJumpOfBothOfItsClocks(t *testing.T) {
 				faulty, others[0] = others[0], faulty
 			}
 			faulty.advanceClocks(8 * day)
-			faulty.confirmGap(faulty.getMonotonicTime()) // As if only voters with the same jump had answered.
+			faulty.confirmGap(faulty.Clock.GetMonotonicTime()) // As if only voters with the same jump had answered.
 			require.Greater(c, faulty.GetTime().Sub(others[0].GetTime()), 7*day)
-			require.ErrorIs(c, c.waitForExit(faulty), errClockJumped)
+			require.ErrorIs(c, c.waitForExit(faulty), clock.ErrJumped)
 			c.requireCorrectTime(0, others...)
 			faulty.server.Crash()
 			c.startNodes(faulty)

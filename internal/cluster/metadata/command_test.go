@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/cluster/state"
@@ -111,10 +112,14 @@ func TestCommandDoesNotApplyAfterItsDeadline(t *testing.T) {
 		require.Equal(c, state.GetDefaultLimits(), current.Limits)
 
 		// A caller whose clock is behind is still waiting, and so extends the deadline.
-		caller.clock.mutex.Lock()
-		caller.clock.offset, caller.clock.latest = caller.clock.offset-time.Hour, 0
-		caller.clock.mutex.Unlock()
-		require.NoError(c, caller.SetLimits(c.newContext(), limits))
+		behind := &Service{config: caller.config, client: caller.client}
+		behind.Clock = clock.New(clock.Config{Source: caller.config.Host.Clock})
+		behind.Clock.AdvanceTo(caller.Clock.GetReading() - time.Hour)
+		behind.view.Store(caller.view.Load())
+		response, err := behind.sendOperation(c.newContext(), control.Operation{SetLimits: &limits})
+		require.NoError(c, err)
+		require.Empty(c, response.Rejection)
+		c.waitUntil("the caller has the outcome", func() bool { return caller.GetState().Version >= response.Version })
 		require.Equal(c, time.Minute, caller.GetState().Limits.Retention)
 		require.Len(c, caller.GetState().Commands, 1)
 	})

@@ -80,7 +80,7 @@ func (l *leader) handleCounters(ctx context.Context, request *countersRequest) (
 func (s *Service) GetCounters(ctx context.Context) (state.Counters, error) {
 	current, request := s.GetState(), &countersRequest{}
 	liveMembers := slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool { return member.IsDown })
-	for _, ping := range s.pingMembers(ctx, liveMembers, counterPollTimeout) {
+	for _, ping := range s.Clock.PingMembers(ctx, liveMembers, counterPollTimeout) {
 		request.Polled = append(request.Polled, polledCounters{Process: ping.Process, Counters: ping.Counters})
 	}
 	response, err := callLeader(ctx, s, countersMethod, request)

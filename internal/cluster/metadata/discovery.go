@@ -101,7 +101,7 @@ func (s *Service) buildDiscoverRequest(record *clusterRecord) *discoverRequest {
 func (s *Service) runDiscoveryRound(ctx context.Context) []*discoverResponse {
 	record := s.getRecord()
 	request := s.buildDiscoverRequest(record)
-	return callEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), state.PeerCallTimeout,
+	return transport.CallEach(ctx, s.listDiscoveryAddresses(record, s.newerRecordAddress.Swap(nil)), state.PeerCallTimeout,
 		func(ctx context.Context, address string) (*discoverResponse, error) {
 			response, err := discoverMethod.Call(ctx, s.config.Transport, transport.Peer{Address: address}, request)
 			if err == nil {

@@ -102,7 +102,7 @@ func (s *Service) fetchExcludingState(ctx context.Context, cause error) {
 	}
 	if newest.Version == 0 || newest.IsRegistered(s.config.Self.Process) {
 		newest = record.buildState()
-		for _, state := range callEach(ctx, record.Members, recoveryTimeout, s.fetchSnapshot) {
+		for _, state := range transport.CallEach(ctx, record.Members, recoveryTimeout, s.fetchSnapshot) {
 			if state.Version > newest.Version && !state.IsRegistered(s.config.Self.Process) {
 				newest = state
 			}

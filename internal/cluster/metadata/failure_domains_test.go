@@ -36,7 +36,7 @@ func TestProbesFindEveryNodeOfAnUnreachableZone(t *testing.T) {
 		// The pings stand in for the calls of the pipeline.
 		for range 30 {
 			for _, node := range c.nodes {
-				go node.pingMembers(c.Context(), slices.DeleteFunc(node.GetState().ListMembers(),
+				go node.Clock.PingMembers(c.Context(), slices.DeleteFunc(node.GetState().ListMembers(),
 					func(member *state.Member) bool { return member.IsDown }), 10*time.Second)
 			}
 			time.Sleep(2 * time.Second)

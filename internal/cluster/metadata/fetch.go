@@ -24,7 +24,7 @@ type fetchResponse struct {
 
 // FetchState returns a state that includes every change that was committed before the call.
 func (s *Service) FetchState(ctx context.Context) (*state.State, error) {
-	_ = s.CorrectSuspension() // Reads use the later of this time and the state's.
+	_ = s.Clock.CorrectSuspension() // Reads use the later of this time and the state's.
 	return s.fetchState(ctx, barrierTimeout)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
@@ -23,9 +24,9 @@ const lastHeartbeatTimeout = 500 * time.Millisecond
 func (s *Service) followLeader(ctx context.Context) error {
 	isRegistered, uncertaintyLimit := false, maxJoinUncertainty
 	for ctx.Err() == nil {
-		_ = s.examineWallGain(suspensionPingTimeout) // The response corrects the time too.
+		_ = s.Clock.ExamineWallGain(clock.PingTimeout) // The response corrects the time too.
 		response, uncertainty := s.sendHeartbeat(ctx)
-		if err := s.checkClock(response != nil); err != nil {
+		if err := s.Clock.CheckLead(response != nil); err != nil {
 			return err
 		}
 		if response == nil {
@@ -69,24 +70,24 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout+method.ExtraHoldTime)
 	defer cancel()
 	request := s.buildHeartbeat()
-	request.Round, request.IsClockDisputed = s.receivedRound.Load(), s.clockFault.isDisputed.Load()
-	sentAt := s.getMonotonicTime()
+	request.Round, request.IsClockDisputed = s.receivedRound.Load(), s.isClockDisputed.Load()
+	sentAt := s.Clock.GetMonotonicTime()
 	response, err := callLeader(ctx, s, method, request)
 	if err != nil {
 		return nil, 0
 	}
-	receivedAt := s.getMonotonicTime()
+	receivedAt := s.Clock.GetMonotonicTime()
 	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
 	isDisputed := !request.IsClockDisputed && !response.IsOwnReading &&
-		s.clock.contradictsReading(response.ClusterReading, uncertainty, receivedAt)
-	s.clockFault.isDisputed.Store(isDisputed)
+		s.Clock.ContradictsReading(response.ClusterReading, uncertainty, receivedAt)
+	s.isClockDisputed.Store(isDisputed)
 	if isDisputed {
 		return nil, 0
 	}
-	s.clock.recordRoundTrip(uncertainty)
+	s.Clock.RecordRoundTrip(uncertainty)
 	// The leader's clock is the reference. With unequal latency, each of its own readings would move it further.
 	if !response.IsOwnReading {
-		s.clock.applyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
+		s.Clock.ApplyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
 		s.confirmGap(sentAt)
 	}
 	s.contactAt.Store(new(time.Now()))

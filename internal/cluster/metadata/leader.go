@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -87,7 +88,7 @@ func (s *Service) leadGroup(ctx context.Context) {
 func (s *Service) newLeader() *leader {
 	return &leader{
 		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
-		controller: control.New(s.config.Logger, s.getMonotonicTime()),
+		controller: control.New(s.config.Logger, s.Clock.GetMonotonicTime()),
 		counters:   s.machine.copyCounters(), changedCounters: counterTable{}, reportedEnds: streamEnds{},
 	}
 }
@@ -104,7 +105,7 @@ func (l *leader) run(ctx context.Context) error {
 	defer l.leader.Store(nil)
 
 	epochLength := l.record.Load().Configuration.Settings.EpochLength
-	getStepDelay := func() time.Duration { return epochLength - l.clock.getReading()%epochLength + time.Millisecond }
+	getStepDelay := func() time.Duration { return epochLength - l.Clock.GetReading()%epochLength + time.Millisecond }
 	timer := time.NewTimer(getStepDelay())
 	for {
 		var err error
@@ -161,11 +162,11 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 		hasStep = hasStep || pending.request.RunControlStep || pending.request.DeclareLost != nil
 	}
 	l.mutex.Lock()
-	input.HasStep, input.MonotonicTime = hasStep, l.getMonotonicTime()
+	input.HasStep, input.MonotonicTime = hasStep, l.Clock.GetMonotonicTime()
 	next := l.controller.BuildNextVersion(base, input)
 	if hasStep {
 		l.pingOverdueMembers(ctx, next, input.MonotonicTime)
-		l.confirmedTime.Add(l.clock.correctSkew(l.controller.TakeSkews(), next.Settings.EpochLength).Milliseconds())
+		l.confirmedTime.Add(l.Clock.CorrectSkew(l.controller.TakeSkews(), next.Settings.EpochLength).Milliseconds())
 	}
 	proposal := entry{Counters: l.changedCounters, StreamEnds: l.takeStreamEnds(next)}
 	l.changedCounters = counterTable{}
@@ -188,7 +189,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 }
 
 func (l *leader) isPublicationDue(state *state.State, hasStep bool) bool {
-	elapsed := l.getMonotonicTime() - l.publishedAt
+	elapsed := l.Clock.GetMonotonicTime() - l.publishedAt
 	if hasStep {
 		return l.hasUrgentChange || elapsed >= state.GetHeartbeatExtension()*9/8
 	}
@@ -208,7 +209,7 @@ func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
 
 // publishVersion releases the heartbeats that wait for a version up to version.
 func (l *leader) publishVersion(version uint64) {
-	l.publishedAt, l.hasUrgentChange = l.getMonotonicTime(), false
+	l.publishedAt, l.hasUrgentChange = l.Clock.GetMonotonicTime(), false
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.publishedVersion = version
@@ -217,7 +218,7 @@ func (l *leader) publishVersion(version uint64) {
 
 // handleHeartbeat records request and responds once there is a published version that the node lacks.
 func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat) (*heartbeatResponse, error) {
-	receivedAt := l.getMonotonicTime()
+	receivedAt := l.Clock.GetMonotonicTime()
 	l.mutex.Lock()
 	current := l.machine.getState()
 	if current.IsRegistered(request.Process) {
@@ -256,19 +257,19 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat
 func (l *leader) buildHeartbeatResponse(
 	request *control.Heartbeat, receivedAt time.Duration,
 ) (*heartbeatResponse, error) {
-	_ = l.examineWallGain(suspensionPingTimeout) // Restarted members have no time before this response.
+	_ = l.Clock.ExamineWallGain(clock.PingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
 	response.IsOwnReading = request.Process == l.config.Self.Process
-	if !response.IsOwnReading && l.waitForGapCheck(state.LeaderCallTimeout) != nil {
+	if !response.IsOwnReading && l.Clock.WaitForGapCheck(state.LeaderCallTimeout) != nil {
 		if isClosed(l.stopped) {
 			return nil, consensus.ErrNotLeader
 		}
 		// The voters may need a response before they can answer a ping, as after a change of their addresses.
-		l.confirmGap(l.getMonotonicTime())
+		l.confirmGap(l.Clock.GetMonotonicTime())
 	}
-	sentAt := l.getMonotonicTime()
-	response.ClusterReading, response.HoldDuration = l.clock.getReadingAt(sentAt), sentAt-receivedAt
-	if !l.isTimeConfirmed(convertToTime(response.ClusterReading)) {
+	sentAt := l.Clock.GetMonotonicTime()
+	response.ClusterReading, response.HoldDuration = l.Clock.GetReadingAt(sentAt), sentAt-receivedAt
+	if !l.isTimeConfirmed(clock.ConvertToTime(response.ClusterReading)) {
 		return nil, consensus.ErrNotLeader
 	}
 	return response, nil

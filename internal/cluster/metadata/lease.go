@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/notify"
 )
@@ -22,8 +23,8 @@ func (s *Service) renewLease(state *state.State) {
 	if self := s.config.Self.Process; !state.IsRegistered(self) || !state.IsLive(self.Node) {
 		return
 	}
-	now := s.getMonotonicTime()
-	remaining := convertToReading(state.Time) + state.GetLeaseDuration() - s.clock.getReadingAt(now)
+	now := s.Clock.GetMonotonicTime()
+	remaining := clock.ConvertToReading(state.Time) + state.GetLeaseDuration() - s.Clock.GetReadingAt(now)
 	s.lease.mutex.Lock()
 	defer s.lease.mutex.Unlock()
 	s.lease.endsAt = max(s.lease.endsAt, now+remaining)
@@ -37,7 +38,7 @@ func (s *Service) renewLease(state *state.State) {
 func (s *Service) watchLease() (time.Duration, <-chan struct{}) {
 	s.lease.mutex.Lock()
 	defer s.lease.mutex.Unlock()
-	return s.lease.endsAt - s.getMonotonicTime(), s.lease.renewed.WatchNext()
+	return s.lease.endsAt - s.Clock.GetMonotonicTime(), s.lease.renewed.WatchNext()
 }
 
 // IsLeaving reports whether this node is being removed, which ends its lease.

@@ -11,7 +11,7 @@ import (
 func (l *leader) pingOverdueMembers(ctx context.Context, current *state.State, now time.Duration) {
 	for _, member := range l.controller.ListOverdueMembers(current, now) {
 		go func() {
-			if len(l.pingMembers(ctx, []*state.Member{member}, state.LeaderCallTimeout)) == 0 {
+			if len(l.Clock.PingMembers(ctx, []*state.Member{member}, state.LeaderCallTimeout)) == 0 {
 				l.mutex.Lock()
 				defer l.mutex.Unlock()
 				l.controller.RecordFailedPing(member.Process, now)

@@ -81,7 +81,7 @@ func (s *Service) collectMoveEvidence(ctx context.Context, responses []*discover
 	})
 	evidence.record = findNewestRecord(append(slices.Clip(evidence.peers), &discoverResponse{Record: s.record.Load()}))
 	voters := evidence.record.buildState().LookUpMembers(evidence.record.MetadataGroup.Voters)
-	isSilent := callEach(ctx, voters, state.PeerCallTimeout,
+	isSilent := transport.CallEach(ctx, voters, state.PeerCallTimeout,
 		func(ctx context.Context, voter *state.Member) (*bool, error) {
 			_, isSilent := s.identifyAddress(ctx, voter.Address)
 			return &isSilent, nil

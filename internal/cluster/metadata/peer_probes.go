@@ -47,13 +47,14 @@ func (s *Service) probePeers(ctx context.Context) {
 		current = s.GetState()
 		s.probeLeaderRoute(ctx, current)
 		targets := s.listProbeTargets(earlier, current, failed, time.Since(liveFailureAt) < 2*control.UnreachableTimeout)
-		reached := callEach(ctx, targets, time.Minute, func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
-			if err := s.config.Transport.ProbePeer(ctx, current.GetPeer(node), getProbeLimits(current, node)); err != nil {
-				s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
-				return nil, err
-			}
-			return &node, nil
-		})
+		reached := transport.CallEach(ctx, targets, time.Minute,
+			func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
+				if err := s.config.Transport.ProbePeer(ctx, current.GetPeer(node), getProbeLimits(current, node)); err != nil {
+					s.config.Logger.Debug("a peer failed a probe", "peer", node, "error", err)
+					return nil, err
+				}
+				return &node, nil
+			})
 		previous := failed
 		failed, delay = targets, probeInterval
 		for _, node := range reached {

@@ -3,10 +3,9 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -24,7 +23,6 @@ var (
 	identifyMethod = transport.Method[discoverRequest, discoverResponse]{
 		Name: discoverMethod.Name, IsAnonymous: true, IsDiscovery: true,
 	}
-	pingMethod     = transport.Method[transport.Empty, pingResponse]{Name: "metadata.Ping", IsDiscovery: true}
 	snapshotMethod = transport.Method[transport.Empty, snapshotResponse]{Name: "metadata.Snapshot", IsDiscovery: true}
 )
 
@@ -69,24 +67,6 @@ type discoverResponse struct {
 
 	// calledAddress is set by the caller.
 	calledAddress string
-}
-
-type pingResponse struct {
-	Process  model.Process
-	Version  uint64
-	Counters state.Counters
-	// ClusterReading is zero if the node has no cluster time.
-	ClusterReading time.Duration
-	WallReading    time.Duration
-	// MayBeSuspended is true if ClusterReading lacks a gain of the wall clock that the node has yet to examine.
-	MayBeSuspended bool `cbor:",omitempty"`
-	// HasClockGap is true if ClusterReading includes a clockGap that is not confirmed yet.
-	HasClockGap bool `cbor:",omitempty"`
-	// UnvalidatedGroups lists the groups whose replica on the node has consensus.GroupStatus.AwaitsValidation.
-	UnvalidatedGroups []consensus.GroupID `cbor:",omitempty"`
-
-	// receivedAt is the caller's monotonic time when the response arrived.
-	receivedAt time.Duration
 }
 
 type snapshotResponse struct{ Snapshot []byte }
@@ -156,46 +136,16 @@ func handleOnLeader[Request, Response any, Pointer consensus.LeaderResponse[Resp
 		})
 }
 
-// callEach runs call for all targets concurrently, and returns the successful responses in the
-// order of targets.
-func callEach[Target, Response any](
-	ctx context.Context, targets []Target, timeout time.Duration,
-	call func(ctx context.Context, target Target) (*Response, error),
-) []*Response {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	responses := make([]*Response, len(targets))
-	var calls sync.WaitGroup
-	for index, target := range targets {
-		calls.Go(func() { responses[index], _ = call(ctx, target) })
-	}
-	calls.Wait()
-	return slices.DeleteFunc(responses, func(response *Response) bool { return response == nil })
-}
-
-// pingMembers returns the responses of those of members that respond within timeout.
-func (s *Service) pingMembers(ctx context.Context, members []*state.Member, timeout time.Duration) []*pingResponse {
-	return callEach(ctx, members, timeout, func(ctx context.Context, member *state.Member) (*pingResponse, error) {
-		response, err := pingMethod.Call(ctx, s.config.Transport, member.GetPeer(), &transport.Empty{})
-		if err == nil {
-			response.receivedAt = s.getMonotonicTime()
-		}
-		return response, err
-	})
-}
-
 func (s *Service) registerHandlers() {
 	discoverMethod.Handle(s.config.Transport, s.handleDiscover)
 	createMethod.Handle(s.config.Transport, s.handleCreate)
 	prepareCreationMethod.Handle(s.config.Transport, s.prepareCreation)
-	pingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*pingResponse, error) {
-		mayBeSuspended := s.clock.getWallGain() >= minSuspensionDuration // It must precede the reading.
-		response := &pingResponse{
+	clock.PingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*clock.Ping, error) {
+		response := &clock.Ping{
 			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,
-			UnvalidatedGroups: s.listUnvalidatedGroups(), MayBeSuspended: mayBeSuspended,
-			WallReading: s.clock.getWallReading(),
+			UnvalidatedGroups: s.listUnvalidatedGroups(),
 		}
-		response.ClusterReading, response.HasClockGap = s.clock.getReadingWithGap()
+		s.Clock.AddReadings(response)
 		return response, nil
 	})
 	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -41,12 +42,12 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	if current.Version == 0 {
 		current = record.buildState()
 	}
-	if s.clock.getReading() == 0 {
-		if err := s.startClock(ctx, s.locateMembers(current)); err != nil {
+	if s.Clock.GetReading() == 0 {
+		if err := s.Clock.Start(ctx, s.locateMembers(current)); err != nil {
 			return err
 		}
 	}
-	s.clock.advanceTo(convertToReading(current.Time))
+	s.Clock.AdvanceTo(clock.ConvertToReading(current.Time))
 	switch {
 	// If a witness has a newer version than the first leader, every replica has an old disk.
 	case s.machine.isRecoveryNeeded(),
@@ -60,23 +61,6 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	current.Version = 1
 	current.SetOrigin(s.GetTime())
 	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(current)})
-}
-
-// startClock sets cluster time from the clocks of a majority of the metadata group and of some other members.
-func (s *Service) startClock(ctx context.Context, state *state.State) error {
-	pings, voterCount := s.sampleClocks(ctx, state)
-	if 2*len(pings) <= voterCount {
-		return fmt.Errorf("only %d clocks were read, and the metadata group has %d voters", len(pings), voterCount)
-	}
-	now := s.getMonotonicTime()
-	for _, ping := range pings {
-		ping.WallReading += now - ping.receivedAt
-		if ping.ClusterReading != 0 {
-			ping.ClusterReading += now - ping.receivedAt
-		}
-	}
-	s.clock.advanceTo(chooseStartReading(convertToReading(state.Time), pings))
-	return nil
 }
 
 // recoverState continues after a forced reconfiguration from the newest version that a reachable
@@ -99,7 +83,7 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 		return errNoState
 	}
 	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", current.Version)
-	s.clock.advanceTo(convertToReading(current.Time))
+	s.Clock.AdvanceTo(clock.ConvertToReading(current.Time))
 	current = current.Clone()
 	s.getRecord().restoreLaterSettings(current)
 	current.StartTerm(rand.Uint64(), true)
@@ -111,11 +95,11 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 // fetchNewestState returns the newest state of the running members, or state if none is newer.
 func (s *Service) fetchNewestState(ctx context.Context, current *state.State) (*state.State, error) {
 	for {
-		pings := s.pingMembers(ctx, s.locateMembers(current).ListMembers(), recoveryTimeout)
+		pings := s.Clock.PingMembers(ctx, s.locateMembers(current).ListMembers(), recoveryTimeout)
 		if len(pings) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
-		newest := slices.MaxFunc(pings, func(a, b *pingResponse) int { return cmp.Compare(a.Version, b.Version) })
+		newest := slices.MaxFunc(pings, func(a, b *clock.Ping) int { return cmp.Compare(a.Version, b.Version) })
 		if newest.Version <= current.Version {
 			return current, nil
 		}
@@ -333,7 +317,7 @@ func (s *Service) checkNodesLost(ctx context.Context, current *state.State, node
 	if slices.Contains(nodes, s.config.Self.Process.Node) {
 		members = append(members, &s.config.Self)
 	}
-	for _, ping := range s.pingMembers(ctx, members, state.PeerCallTimeout) {
+	for _, ping := range s.Clock.PingMembers(ctx, members, state.PeerCallTimeout) {
 		if slices.Contains(nodes, ping.Process.Node) {
 			return fmt.Errorf("node %q %w", ping.Process.Node, errNodeRunning)
 		}

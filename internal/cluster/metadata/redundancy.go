@@ -39,7 +39,7 @@ func (s *Service) listBlockedGroups(ctx context.Context, current *state.State) (
 	}
 	members := slices.DeleteFunc(current.LookUpMembers(slices.Compact(state.SortNodes(voters))), current.IsSilent)
 	unvalidated := map[model.NodeID][]consensus.GroupID{}
-	for _, ping := range s.pingMembers(ctx, members, state.PeerCallTimeout) {
+	for _, ping := range s.Clock.PingMembers(ctx, members, state.PeerCallTimeout) {
 		unvalidated[ping.Process.Node] = ping.UnvalidatedGroups
 	}
 	for id, group := range groups {

@@ -64,7 +64,7 @@ func (s *Service) EndCommitWait(start model.Time, isCommitted bool) {
 func (s *Service) getOldestCommitWait() (oldest model.Time) {
 	s.refusals.mutex.Lock()
 	defer s.refusals.mutex.Unlock()
-	oldest = s.clock.getGap().start
+	oldest = s.Clock.GetGap().Start
 	for start := range s.refusals.waitCounts {
 		oldest = min(cmp.Or(oldest, start), start)
 	}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
@@ -27,13 +27,12 @@ var (
 
 // Service is a node's membership in the cluster. It implements StreamCatalog.
 type Service struct {
-	config     Config
-	clock      *clusterClock
-	clockFault clockFaultDetector
-	gapChecks  singleflight.Group
-	machine    *machine
-	group      *consensus.Group
-	client     *consensus.Client
+	config Config
+	// Clock has this node's cluster time.
+	Clock   *clock.Clock
+	machine *machine
+	group   *consensus.Group
+	client  *consensus.Client
 	// leader is set while this node leads the metadata group.
 	leader atomic.Pointer[leader]
 	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
@@ -90,6 +89,8 @@ type Service struct {
 	history     processHistory
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
+	// isClockDisputed is true if the last heartbeat's reading has contradicted this process's clock.
+	isClockDisputed atomic.Bool
 	// receivedRound is the Round of the last heartbeatResponse.
 	receivedRound atomic.Uint64
 	refusals      refusalRecorder
@@ -115,9 +116,14 @@ func New(config Config) (*Service, error) {
 		MaxSiblingCount: config.MaxSiblingCount, DurationThresholds: config.DurationThresholds,
 	}
 	s := &Service{
-		config: config, clock: newClusterClock(config.Host.Clock), machine: newMachine(),
+		config: config, machine: newMachine(),
 		joined: make(chan struct{}), removed: make(chan struct{}), isBound: make(chan struct{}),
 	}
+	s.Clock = clock.New(clock.Config{
+		Source: config.Host.Clock, Self: &s.config.Self, Transport: config.Transport, Logger: config.Logger,
+		GetState: s.GetState, GetGroupStatus: func() consensus.GroupStatus { return s.group.GetStatus() },
+		ConfirmGap: s.confirmGap,
+	})
 	s.announcements.entries = map[model.NodeID]announcement{}
 	s.view.Store(&stateView{state: &state.State{}, replaced: make(chan struct{})})
 	if err := s.loadDirectory(); err != nil {
@@ -164,7 +170,7 @@ func (s *Service) runMembership(ctx context.Context) error {
 	leaderContext, stopLeading := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		s.pollClock(leaderContext)
+		s.Clock.Poll(leaderContext)
 		return nil
 	})
 	tasks.Go(func() error { return s.maintainRecord(ctx) })
@@ -216,16 +222,20 @@ func (s *Service) WatchState() (*state.State, <-chan struct{}) {
 }
 
 // GetTime implements View.
-func (s *Service) GetTime() model.Time { return convertToTime(s.clock.getReading()) }
+func (s *Service) GetTime() model.Time { return s.Clock.GetTime() }
 
-func (s *Service) getMonotonicTime() time.Duration { return s.clock.getMonotonicTime() }
+// ReadClock implements state.StreamCatalog.
+func (s *Service) ReadClock() state.ClockReading { return s.Clock.ReadBounds() }
+
+// SynchronizeClock implements state.StreamCatalog.
+func (s *Service) SynchronizeClock() { s.Clock.Synchronize() }
 
 // getClockSkew returns the wall clock minus cluster time, or zero before this process has joined.
 func (s *Service) getClockSkew() time.Duration {
 	if !isClosed(s.joined) {
 		return 0
 	}
-	return s.clock.getWallReading() - s.clock.getReadingAt(s.getMonotonicTime())
+	return s.Clock.GetWallReading() - s.Clock.GetReadingAt(s.Clock.GetMonotonicTime())
 }
 
 // hasLeaderContact reports whether the leader has answered a heartbeat recently.

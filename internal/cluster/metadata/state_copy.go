@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -113,7 +114,8 @@ func (s *Service) fetchStateCopy(ctx context.Context) (*state.State, error) {
 	newest, record := &state.State{}, s.getRecord()
 	members := s.addDiscoveredPeers(record.buildState()).ListMembers()
 	for {
-		responses := selectIncarnation(callEach(ctx, members, state.PeerCallTimeout, s.identifyMember), s.getIncarnationID())
+		responses := selectIncarnation(transport.CallEach(ctx, members, state.PeerCallTimeout, s.identifyMember),
+			s.getIncarnationID())
 		if len(responses) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
@@ -198,7 +200,7 @@ func (s *Service) substituteStateCopy(
 	}
 	// The restarted members know only the lost nodes. This call makes them ask this node.
 	request := s.buildDiscoverRequest(s.getRecord())
-	callEach(ctx, s.locateMembers(stored).ListMembers(), state.PeerCallTimeout,
+	transport.CallEach(ctx, s.locateMembers(stored).ListMembers(), state.PeerCallTimeout,
 		func(ctx context.Context, member *state.Member) (*discoverResponse, error) {
 			return discoverMethod.Call(ctx, s.config.Transport, member.GetPeer(), request)
 		})
@@ -217,7 +219,7 @@ func (s *Service) recoverStateFromCopy(ctx context.Context, current *state.State
 	}
 	s.config.Logger.Warn("no running member has the metadata, so a stored copy is used", "time", stored.Time)
 	// The shards ignore arrivals before their cursors, which later versions have advanced.
-	s.clock.advanceTo(convertToReading(stored.Time))
+	s.Clock.AdvanceTo(clock.ConvertToReading(stored.Time))
 	if err := host.Sleep(ctx, stored.Time.Add(2*getCopyInterval(stored)).Sub(s.GetTime())); err != nil {
 		return nil, err
 	}

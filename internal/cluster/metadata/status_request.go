@@ -98,7 +98,7 @@ func (l *leader) handleStatus(ctx context.Context, request *statusRequest) (*sta
 	if state.Version == 0 {
 		return nil, consensus.ErrNotLeader // The replica was reset during refreshReports.
 	}
-	status := l.controller.DescribeCluster(state, l.getMonotonicTime())
+	status := l.controller.DescribeCluster(state, l.Clock.GetMonotonicTime())
 	status.Time, status.Leader = l.GetTime(), l.config.Self.Process.Node
 	for _, member := range state.ListMembers() {
 		if l.controller.LacksReport(member, round) {

@@ -41,7 +41,7 @@ func TestStatusRequestFailsOnceTheLeadersReplicaIsDeleted(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		emptied := &Service{config: c.nodes[0].config, clock: c.nodes[0].clock, machine: newMachine()}
+		emptied := &Service{config: c.nodes[0].config, Clock: c.nodes[0].Clock, machine: newMachine()}
 		_, err := emptied.newLeader().handleStatus(c.newContext(), &statusRequest{})
 		require.ErrorIs(c, err, consensus.ErrNotLeader)
 	})

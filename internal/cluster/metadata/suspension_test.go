@@ -47,7 +47,7 @@ func TestNodesThatAreSuspendedTogetherDoNotConfirmEachOthersTime(t *testing.T) {
 			suspendNodes(500*time.Millisecond, leader, others[0])
 			time.AfterFunc(networkDelay, c.world.Heal)
 			for _, node := range []*testNode{others[0], leader} {
-				require.NoError(c, node.CorrectSuspension())
+				require.NoError(c, node.Clock.CorrectSuspension())
 				require.InDelta(c, time.Now().UnixMilli(), int64(node.GetTime()), 110)
 			}
 		})
@@ -64,7 +64,7 @@ func TestStepOfAllWallClocksCausesNoRefusal(t *testing.T) {
 				node.server.SetClockOffset(2 * time.Second)
 			}
 			for _, node := range nodes[:runningCount] {
-				require.NoError(c, node.CorrectSuspension())
+				require.NoError(c, node.Clock.CorrectSuspension())
 				require.InDelta(c, time.Now().UnixMilli(), int64(node.GetTime()), 110)
 			}
 		})
@@ -82,7 +82,7 @@ func TestRefusalAfterAStepOfWallClocksEndsWhileTheLeaderStaysPaused(t *testing.T
 		}
 		time.Sleep(10 * time.Second)
 		for _, node := range others {
-			require.NoError(c, node.CorrectSuspension())
+			require.NoError(c, node.Clock.CorrectSuspension())
 		}
 	})
 }

@@ -25,7 +25,7 @@ func TestPartlyCutOffMembersStayUpAndReachEachOther(t *testing.T) {
 				c.world.Partition(cutOff.server, peer.server)
 			}
 			countReached := func(node *testNode) int {
-				return len(node.pingMembers(c.newContext(), node.GetState().ListMembers(), state.PeerCallTimeout))
+				return len(node.Clock.PingMembers(c.newContext(), node.GetState().ListMembers(), state.PeerCallTimeout))
 			}
 			for _, node := range c.nodes {
 				countReached(node)

@@ -1,11 +1,18 @@
-package metadata
+package clock
 
 import (
+	"context"
+	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -29,10 +36,25 @@ const (
 	maxLatencyCorrection = 100 * time.Millisecond
 )
 
-// clusterClock derives cluster time from the monotonic clock. Its readings are durations since the
+// Config holds the dependencies of a Clock.
+type Config struct {
+	Source    host.Clock
+	Self      *state.Member
+	Transport *transport.Transport
+	Logger    *slog.Logger
+	// GetState returns this node's newest state, and GetGroupStatus describes its replica of the metadata group.
+	GetState       func() *state.State
+	GetGroupStatus func() consensus.GroupStatus
+	// ConfirmGap must call TakeGap with checkedAt, and record the pause that it returns.
+	ConfirmGap func(checkedAt time.Duration)
+}
+
+// Clock derives cluster time from the monotonic clock. Its readings are durations since the
 // Unix epoch, because corrections need a finer resolution than model.Time.
-type clusterClock struct {
-	source     host.Clock
+type Clock struct {
+	config     Config
+	fault      clockFaultDetector
+	gapChecks  singleflight.Group
 	suspension suspensionDetector
 
 	mutex sync.Mutex
@@ -40,10 +62,10 @@ type clusterClock struct {
 	origin time.Duration
 	// checkedAt is the source's monotonic time just after checkedWallReading was taken.
 	checkedAt, checkedWallReading time.Duration
-	// readAt is the source's monotonic time at the last reading. isPolled is true while pollClock runs.
+	// readAt is the source's monotonic time at the last reading. isPolled is true while Poll runs.
 	readAt   time.Duration
 	isPolled bool
-	gap      clockGap
+	gap      Gap
 	// offset is cluster time minus monotonic time, or zero before the first synchronization.
 	offset time.Duration
 	// latest is the highest reading returned. After offset decreases, readings stay at it for a while.
@@ -56,30 +78,31 @@ type clusterClock struct {
 	sampleCount  int
 }
 
-func newClusterClock(source host.Clock) *clusterClock {
-	c := &clusterClock{source: source}
-	c.checkedWallReading, c.checkedAt = c.getWallReading(), source.GetMonotonicTime()
+// New returns a Clock without cluster time.
+func New(config Config) *Clock {
+	c := &Clock{config: config}
+	c.checkedWallReading, c.checkedAt = c.GetWallReading(), config.Source.GetMonotonicTime()
 	c.origin = c.checkedAt
 	c.suspension.wallOffset.Store(c.measureWallOffset())
 	return c
 }
 
-// getMonotonicTime returns the age of the process. It never decreases.
-func (c *clusterClock) getMonotonicTime() time.Duration {
+// GetMonotonicTime returns the age of the process. It never decreases.
+func (c *Clock) GetMonotonicTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.getMonotonicTimeLocked()
 }
 
 // getMonotonicTimeLocked omits a jump of the monotonic clock. A pause of the process advances the wall clock too.
-func (c *clusterClock) getMonotonicTimeLocked() time.Duration {
-	now := c.source.GetMonotonicTime()
+func (c *Clock) getMonotonicTimeLocked() time.Duration {
+	now := c.config.Source.GetMonotonicTime()
 	if elapsed := now - c.checkedAt; elapsed >= jumpCheckInterval {
-		wallReading := c.getWallReading()
+		wallReading := c.GetWallReading()
 		if jump := elapsed - max(wallReading-c.checkedWallReading, jumpCheckInterval); jump >= state.ClockStepThreshold {
 			c.origin, c.readAt = c.origin+jump, c.readAt+jump
 		}
-		c.checkedAt, c.checkedWallReading = c.source.GetMonotonicTime(), wallReading
+		c.checkedAt, c.checkedWallReading = c.config.Source.GetMonotonicTime(), wallReading
 	}
 	c.detectGapLocked(now-c.readAt, now-c.origin)
 	c.readAt = now
@@ -87,18 +110,23 @@ func (c *clusterClock) getMonotonicTimeLocked() time.Duration {
 }
 
 // getLead returns the time by which readings are ahead of the leader's clock, because they cannot decrease.
-func (c *clusterClock) getLead() time.Duration {
+func (c *Clock) getLead() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return max(0, c.latest-c.getMonotonicTimeLocked()-c.offset)
 }
 
-func convertToTime(reading time.Duration) model.Time { return model.Time(reading.Milliseconds()) }
+// ConvertToTime rounds a reading down to cluster time.
+func ConvertToTime(reading time.Duration) model.Time { return model.Time(reading.Milliseconds()) }
 
-func convertToReading(t model.Time) time.Duration { return t.Sub(0) }
+// ConvertToReading is the inverse of ConvertToTime.
+func ConvertToReading(t model.Time) time.Duration { return t.Sub(0) }
 
-// getReading returns cluster time without an unconfirmed gap, or zero before the first synchronization.
-func (c *clusterClock) getReading() time.Duration {
+// GetTime returns cluster time, which never decreases. It is zero before the first synchronization.
+func (c *Clock) GetTime() model.Time { return ConvertToTime(c.GetReading()) }
+
+// GetReading returns cluster time without an unconfirmed gap, or zero before the first synchronization.
+func (c *Clock) GetReading() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := c.getMonotonicTimeLocked(); c.offset != 0 {
@@ -107,19 +135,20 @@ func (c *clusterClock) getReading() time.Duration {
 	return c.latest
 }
 
-// getReadingAt returns the cluster time that corresponds to monotonicTime under the current offset.
-func (c *clusterClock) getReadingAt(monotonicTime time.Duration) time.Duration {
+// GetReadingAt returns the cluster time that corresponds to monotonicTime under the current offset.
+func (c *Clock) GetReadingAt(monotonicTime time.Duration) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return monotonicTime + c.offset
 }
 
-func (c *clusterClock) getWallReading() time.Duration {
-	return time.Duration(c.source.GetWallTime().UnixNano())
+// GetWallReading returns this machine's wall clock as a duration since the Unix epoch.
+func (c *Clock) GetWallReading() time.Duration {
+	return time.Duration(c.config.Source.GetWallTime().UnixNano())
 }
 
-// recordRoundTrip must precede applyLeaderReading, whose uncertainty is roundTrip.
-func (c *clusterClock) recordRoundTrip(roundTrip time.Duration) {
+// RecordRoundTrip must precede ApplyLeaderReading, whose uncertainty is roundTrip.
+func (c *Clock) RecordRoundTrip(roundTrip time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sampleCount++
@@ -128,10 +157,10 @@ func (c *clusterClock) recordRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// applyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
+// ApplyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
 // at the monotonic time receivedAt. A delayed sample has a wide range and therefore changes nothing.
 // Both ends of the range are narrowed by the network's latency, which is taken to be equal in both directions.
-func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
+func (c *Clock) ApplyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	latency, _ := c.splitRoundTrip()
@@ -141,7 +170,7 @@ func (c *clusterClock) applyLeaderReading(reading, uncertainty, receivedAt time.
 
 // splitRoundTrip returns the part of minRoundTrip that counts as the latency from the leader, and the rest. The caller
 // must hold mutex.
-func (c *clusterClock) splitRoundTrip() (latency, rest time.Duration) {
+func (c *Clock) splitRoundTrip() (latency, rest time.Duration) {
 	// The threshold keeps requests on a local network from waiting for GetClockUncertainty.
 	if c.minRoundTrip < 2*skewTolerance {
 		return 0, 0
@@ -154,23 +183,23 @@ func (c *clusterClock) splitRoundTrip() (latency, rest time.Duration) {
 
 // GetClockUncertainty returns the time by which an unequal latency in the two directions can put GetTime before or
 // after the leader's. It is zero on a local network.
-func (s *Service) GetClockUncertainty() time.Duration {
-	s.clock.mutex.Lock()
-	defer s.clock.mutex.Unlock()
-	_, rest := s.clock.splitRoundTrip()
+func (c *Clock) GetClockUncertainty() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, rest := c.splitRoundTrip()
 	return rest
 }
 
-// advanceTo sets the clock to reading unless it is later already.
-func (c *clusterClock) advanceTo(reading time.Duration) {
+// AdvanceTo sets the clock to reading unless it is later already.
+func (c *Clock) AdvanceTo(reading time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.offset = max(c.offset, reading-c.getMonotonicTimeLocked())
 }
 
-// correctSkew moves the clock toward the median of skews, each a wall clock minus cluster time.
+// CorrectSkew moves the clock toward the median of skews, each a wall clock minus cluster time.
 // elapsed is the time since the previous correction. It returns the correction.
-func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration) time.Duration {
+func (c *Clock) CorrectSkew(skews []time.Duration, elapsed time.Duration) time.Duration {
 	correction := getMajorityCorrection(skews)
 	if correction.Abs() < skewTolerance {
 		return 0
@@ -196,7 +225,7 @@ func (c *clusterClock) correctSkew(skews []time.Duration, elapsed time.Duration)
 // chooseStartReading returns cluster time for a leader that has none: that of the members that still
 // have one, or else their median wall clock. It is never below committed, and wall clocks below
 // committed are ignored, since they are known to be wrong.
-func chooseStartReading(committed time.Duration, pings []*pingResponse) time.Duration {
+func chooseStartReading(committed time.Duration, pings []*Ping) time.Duration {
 	var clusterReadings, wallReadings []time.Duration
 	for _, ping := range pings {
 		if ping.ClusterReading != 0 {
@@ -221,4 +250,21 @@ func chooseStartReading(committed time.Duration, pings []*pingResponse) time.Dur
 func getLowerMedian[Value ~int64](values []Value) Value {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
+}
+
+// Start sets cluster time from the clocks of a majority of the metadata group and of some other members.
+func (c *Clock) Start(ctx context.Context, state *state.State) error {
+	pings, voterCount := c.sampleClocks(ctx, state)
+	if 2*len(pings) <= voterCount {
+		return fmt.Errorf("only %d clocks were read, and the metadata group has %d voters", len(pings), voterCount)
+	}
+	now := c.GetMonotonicTime()
+	for _, ping := range pings {
+		ping.WallReading += now - ping.receivedAt
+		if ping.ClusterReading != 0 {
+			ping.ClusterReading += now - ping.receivedAt
+		}
+	}
+	c.AdvanceTo(chooseStartReading(ConvertToReading(state.Time), pings))
+	return nil
 }

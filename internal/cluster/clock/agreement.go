@@ -1,4 +1,4 @@
-package metadata
+package clock
 
 import (
 	"context"
@@ -10,41 +10,37 @@ import (
 
 // A machine cannot see a fault that affects both of its clocks, so no clock is believed alone. A stream's follower
 // confirms each arrival time, and a member asks the leader to check its clock before it follows a reading that is over
-// ClockTolerance away. In either dispute, SynchronizeClock lets the majority decide. See journal/confirmed-arrivals.md.
+// ClockTolerance away. In either dispute, Synchronize lets the majority decide. See journal/confirmed-arrivals.md.
 
-// ReadClock implements StreamCatalog. Latest allows for a pause or a suspension that is not examined yet.
-func (s *Service) ReadClock() state.ClockReading {
-	uncertainty, wallGain := s.GetClockUncertainty(), max(0, s.clock.getWallGain())
-	now := s.GetTime()
-	withGap, _ := s.clock.getReadingWithGap()
-	latest := convertToTime(withGap + wallGain + uncertainty)
+// ReadBounds returns cluster time with its bounds. Latest allows for a pause or a suspension that is not examined yet.
+func (c *Clock) ReadBounds() state.ClockReading {
+	uncertainty, wallGain := c.GetClockUncertainty(), max(0, c.getWallGain())
+	now := c.GetTime()
+	withGap, _ := c.getReadingWithGap()
+	latest := ConvertToTime(withGap + wallGain + uncertainty)
 	return state.ClockReading{Time: now, Earliest: now.Add(-uncertainty), Latest: latest}
 }
 
-// SynchronizeClock implements StreamCatalog. Concurrent calls share one round of pings.
-func (s *Service) SynchronizeClock() {
-	_, _, _ = s.clockFault.synchronizations.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), suspensionPingTimeout)
+// Synchronize corrects cluster time if most members contradict it. Concurrent calls share one round of pings.
+func (c *Clock) Synchronize() {
+	_, _, _ = c.fault.synchronizations.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), PingTimeout)
 		defer cancel()
-		sentAt := s.getMonotonicTime()
-		pings, _ := s.sampleClocks(ctx, s.GetState())
-		pings = slices.DeleteFunc(pings, func(ping *pingResponse) bool {
-			return ping.Process == s.config.Self.Process || !ping.hasReliableClock()
+		sentAt := c.GetMonotonicTime()
+		pings, _ := c.sampleClocks(ctx, c.config.GetState())
+		pings = slices.DeleteFunc(pings, func(ping *Ping) bool {
+			return ping.Process == c.config.Self.Process || !ping.hasReliableClock()
 		})
-		if correction := s.clock.followMajority(pings, sentAt); correction.Abs() > state.ClockTolerance {
-			s.config.Logger.Warn("correcting this machine's cluster time to that of most members", "correction", correction)
+		if correction := c.followMajority(pings, sentAt); correction.Abs() > state.ClockTolerance {
+			c.config.Logger.Warn("correcting this machine's cluster time to that of most members", "correction", correction)
 		}
 		return struct{}{}, nil
 	})
 }
 
-func (p *pingResponse) hasReliableClock() bool {
-	return p.ClusterReading != 0 && !p.HasClockGap && !p.MayBeSuspended
-}
-
 // followMajority applies and returns the smallest correction that a majority of this clock and of pings requires. The
 // pings were sent at the monotonic time sentAt.
-func (c *clusterClock) followMajority(pings []*pingResponse, sentAt time.Duration) time.Duration {
+func (c *Clock) followMajority(pings []*Ping, sentAt time.Duration) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	corrections := []time.Duration{0}
@@ -68,8 +64,8 @@ func getMajorityCorrection(corrections []time.Duration) time.Duration {
 	return state.Clamp(0, lower, corrections[len(corrections)/2])
 }
 
-// contradictsReading reports whether applyLeaderReading would move a synchronized clock by over ClockTolerance.
-func (c *clusterClock) contradictsReading(reading, uncertainty, receivedAt time.Duration) bool {
+// ContradictsReading reports whether ApplyLeaderReading would move a synchronized clock by over ClockTolerance.
+func (c *Clock) ContradictsReading(reading, uncertainty, receivedAt time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	lowest := reading - receivedAt
