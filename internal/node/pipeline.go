@@ -6,7 +6,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/clock"
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/refusals"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/agentapi"
@@ -174,8 +174,9 @@ func (p *pipeline) startReceiver() error {
 		},
 		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
-		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection, RecordRefusal: n.metadata.RecordRefusal,
-		CommitTracker: commitTracker{n.metadata.Clock, n.metadata},
+		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection,
+		RecordRefusal: n.metadata.Refusals.RecordRefusal,
+		CommitTracker: commitTracker{n.metadata.Clock, n.metadata.Refusals},
 		Frames:        frame.NewStore(n.MemoryBudget/frameMemoryDivisor, p.streams.NewDictionary),
 		GRPCListener:  grpcListener, HTTPListener: httpListener, Lease: n.metadata, Listen: p.openOTLPListeners,
 		MaxConnectionAge: n.MaxConnectionAge,
@@ -189,7 +190,7 @@ func (p *pipeline) startReceiver() error {
 
 func (p *pipeline) recordRejection(rejection usage.Rejection) {
 	p.materializer.RecordRejectedTraces(rejection.TraceIDs)
-	p.node.metadata.RecordRejection(rejection.LimitNames)
+	p.node.metadata.Refusals.RecordRejection(rejection.LimitNames)
 }
 
 func (p *pipeline) getDiskUsage() diskUsage {
@@ -255,5 +256,5 @@ func (p *pipeline) getNodeStatus() state.NodeStatus {
 // commitTracker implements ingest.CommitTracker.
 type commitTracker struct {
 	*clock.Clock
-	*metadata.Service
+	*refusals.Recorder
 }

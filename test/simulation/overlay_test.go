@@ -99,7 +99,7 @@ func listWorkHooks() []substitution {
 	return []substitution{
 		insertBefore("internal/platform/model/time.go", "// Time is cluster time", "var ReportWork func(string, int)"),
 		reportWork("ingest/usage/offered.go", "RecordRequest", `"scan", batch.SpanCount`),
-		reportWork("cluster/metadata/refusal_recorder.go", "RecordRefusal", `"refuse", 1`),
+		reportWork("cluster/refusals/recorder.go", "RecordRefusal", `"refuse", 1`),
 		reportWork("assembly/workspace.go", "addDecision", `"assemble", len(w.spans)`),
 		reportWork("ingest/usage/stored.go", "RecordStoredTrace", `"store", 1`),
 	}

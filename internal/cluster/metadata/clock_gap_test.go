@@ -107,7 +107,7 @@ func TestRefusalAfterAClockJumpOfAnIsolatedNodeIsRecordedAtItsTime(t *testing.T)
 		c.world.Isolate(faulty.server)
 		faulty.advanceClocks(55 * time.Second)
 		require.ErrorIs(c, faulty.Clock.CorrectSuspension(), clock.ErrTimeUnconfirmed)
-		faulty.RecordRefusal()
+		faulty.Refusals.RecordRefusal()
 		// The clocks of two nodes can differ by a few milliseconds, and the period starts at the refusing node's time.
 		refusedAt := max(faulty.GetTime(), others[0].GetTime())
 		require.LessOrEqual(c, refusedAt.Sub(others[0].GetTime()), 10*time.Millisecond)

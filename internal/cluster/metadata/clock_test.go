@@ -53,7 +53,7 @@ func TestProcessStopsAfterAJumpOfBothOfItsClocks(t *testing.T) {
 				faulty, others[0] = others[0], faulty
 			}
 			faulty.advanceClocks(8 * day)
-			faulty.confirmGap(faulty.Clock.GetMonotonicTime()) // As if only voters with the same jump had answered.
+			faulty.Refusals.ConfirmGap(faulty.Clock.GetMonotonicTime()) // As if only voters with the same jump had answered.
 			require.Greater(c, faulty.GetTime().Sub(others[0].GetTime()), 7*day)
 			require.ErrorIs(c, c.waitForExit(faulty), clock.ErrJumped)
 			c.requireCorrectTime(0, others...)

@@ -88,7 +88,7 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	// The leader's clock is the reference. With unequal latency, each of its own readings would move it further.
 	if !response.IsOwnReading {
 		s.Clock.ApplyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
-		s.confirmGap(sentAt)
+		s.Refusals.ConfirmGap(sentAt)
 	}
 	s.contactAt.Store(new(time.Now()))
 	s.receivedRound.Store(response.Round)

@@ -265,7 +265,7 @@ func (l *leader) buildHeartbeatResponse(
 			return nil, consensus.ErrNotLeader
 		}
 		// The voters may need a response before they can answer a ping, as after a change of their addresses.
-		l.confirmGap(l.Clock.GetMonotonicTime())
+		l.Refusals.ConfirmGap(l.Clock.GetMonotonicTime())
 	}
 	sentAt := l.Clock.GetMonotonicTime()
 	response.ClusterReading, response.HoldDuration = l.Clock.GetReadingAt(sentAt), sentAt-receivedAt

@@ -19,7 +19,7 @@ func TestRefusalWithoutALeaderSurvivesACrash(t *testing.T) {
 		c.crashNodes(c.nodes[1:]...)
 		time.Sleep(time.Minute)
 		refusedAt := c.nodes[0].GetTime()
-		c.nodes[0].RecordRefusal()
+		c.nodes[0].Refusals.RecordRefusal()
 		c.crashNodes(c.nodes[0])
 		time.Sleep(time.Minute)
 		c.startNodes(c.nodes...)
@@ -67,13 +67,13 @@ func TestSilenceCountsAsRefusalUntilTheLeaseEnds(t *testing.T) {
 			c.requireMarksEnd(others[0].GetState(), silence.To)
 			require.True(t, others[0].HasLease())
 
-			victim.RecordRefusal()
+			victim.Refusals.RecordRefusal()
 			time.Sleep(time.Minute)
 			c.world.Heal()
 			require.NoError(t, victim.WaitForLease(c.newContext()))
 			time.Sleep(time.Minute)
 			require.Equal(t, refusals, others[0].GetState().Refusals, "the past has changed")
-			require.Empty(t, victim.listPendingRefusals())
+			require.Empty(t, victim.Refusals.ListPendingRefusals())
 		})
 	}
 }
@@ -85,7 +85,7 @@ func TestQuickRestartAfterACrashCountsAsRefusal(t *testing.T) {
 		time.Sleep(time.Minute)
 		leader, others := c.findLeader()
 		refusedAt := others[0].GetTime()
-		others[0].RecordRefusal()
+		others[0].Refusals.RecordRefusal()
 		c.crashNodes(others[0])
 		others[0].wipeDisk()
 		c.startNodes(others[0])
@@ -106,7 +106,7 @@ func TestFrontierPassesARefusalOnlyTogetherWithItsRecord(t *testing.T) {
 			c.world.Isolate(others[0].server)
 			defer time.AfterFunc(silence, c.world.Heal).Stop()
 			refusedAt := others[0].GetTime()
-			others[0].RecordRefusal()
+			others[0].Refusals.RecordRefusal()
 			require.NoError(t, leader.waitForState(c.newContext(), func(state *state.State) bool {
 				return state.GetFinalRefusalsEnd() > refusedAt
 			}))
@@ -203,8 +203,8 @@ func TestRefusalAndRejectionMarkFromAWindowBeforeUntilAWindowAnd45SecondsAfter(t
 		c.startNodes(c.nodes...)
 		time.Sleep(time.Minute)
 		refusedAt := c.nodes[0].GetTime()
-		c.nodes[0].RecordRefusal()
-		c.nodes[0].RecordRejection([]string{"batch"})
+		c.nodes[0].Refusals.RecordRefusal()
+		c.nodes[0].Refusals.RecordRejection([]string{"batch"})
 		time.Sleep(3 * time.Second)
 		state := c.nodes[1].GetState()
 		first, end := refusedAt.Add(-state.Settings.Window), refusedAt.Add(state.Settings.Window+45*time.Second)
@@ -219,7 +219,7 @@ func TestRefusalJustBeforeACrashHasItsWholeMargin(t *testing.T) {
 	t.Parallel()
 	runClockGapTest(t, func(c *testCluster, faulty *testNode, others []*testNode) {
 		refusedAt := faulty.GetTime()
-		faulty.RecordRefusal()
+		faulty.Refusals.RecordRefusal()
 		c.crashNodes(faulty)
 		time.Sleep(time.Minute)
 		require.True(c, others[0].GetState().Refusals.CoversRange(state.NewRefusalPeriod(refusedAt, refusedAt)))

@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/refusals"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -29,10 +30,12 @@ var (
 type Service struct {
 	config Config
 	// Clock has this node's cluster time.
-	Clock   *clock.Clock
-	machine *machine
-	group   *consensus.Group
-	client  *consensus.Client
+	Clock *clock.Clock
+	// Refusals records when this node has refused spans.
+	Refusals *refusals.Recorder
+	machine  *machine
+	group    *consensus.Group
+	client   *consensus.Client
 	// leader is set while this node leads the metadata group.
 	leader atomic.Pointer[leader]
 	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
@@ -93,7 +96,6 @@ type Service struct {
 	isClockDisputed atomic.Bool
 	// receivedRound is the Round of the last heartbeatResponse.
 	receivedRound atomic.Uint64
-	refusals      refusalRecorder
 	lease         lease
 }
 
@@ -122,8 +124,9 @@ func New(config Config) (*Service, error) {
 	s.Clock = clock.New(clock.Config{
 		Source: config.Host.Clock, Self: &s.config.Self, Transport: config.Transport, Logger: config.Logger,
 		GetState: s.GetState, GetGroupStatus: func() consensus.GroupStatus { return s.group.GetStatus() },
-		ConfirmGap: s.confirmGap,
+		ConfirmGap: func(checkedAt time.Duration) { s.Refusals.ConfirmGap(checkedAt) },
 	})
+	s.Refusals = refusals.NewRecorder(s.Clock, s.GetState)
 	s.announcements.entries = map[model.NodeID]announcement{}
 	s.view.Store(&stateView{state: &state.State{}, replaced: make(chan struct{})})
 	if err := s.loadDirectory(); err != nil {
@@ -207,8 +210,7 @@ func (s *Service) getNodeStatus() (status state.NodeStatus) {
 		status = (*getStatus)()
 	}
 	status.SchedulingDelay = time.Duration(s.schedulingDelay.Load())
-	status.OldestCommitWait = s.getOldestCommitWait()
-	status.Refusals, status.Rejections = s.listPendingRefusals(), s.listPendingRejections()
+	s.Refusals.AddToStatus(&status)
 	return status
 }
 

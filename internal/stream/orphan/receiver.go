@@ -41,7 +41,7 @@ func (r Receiver) RegisterHandler(peers *transport.Transport) {
 
 func (r Receiver) appendRequest(ctx context.Context, request []byte) error {
 	// The other spans of these traces may have arrived long ago, so their flows must not be announced as new.
-	r.Metadata.RecordRefusal()
+	r.Metadata.Refusals.RecordRefusal()
 	if err := r.CheckAdmission(); err != nil {
 		return err
 	}

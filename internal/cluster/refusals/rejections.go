@@ -1,4 +1,4 @@
-package metadata
+package refusals
 
 import (
 	"flowdedup/internal/cluster/state"
@@ -6,28 +6,28 @@ import (
 )
 
 // RecordRejection is RecordRefusal for spans that the limits of services have rejected.
-func (s *Service) RecordRejection(services []string) {
-	current, now := s.GetState(), s.GetTime()
+func (r *Recorder) RecordRejection(services []string) {
+	current, now := r.getState(), r.clock.GetTime()
 	period := state.NewRefusalPeriod(now, now)
 	if period.From.Add(-current.Settings.Window) < current.GetStoredMarksStart() {
-		s.RecordRefusal()
+		r.RecordRefusal()
 		return
 	}
-	s.refusals.mutex.Lock()
-	defer s.refusals.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, service := range services {
-		s.refusals.pendingRejections = s.refusals.pendingRejections.AddRange(service, period, current)
+		r.pendingRejections = r.pendingRejections.AddRange(service, period, current)
 	}
 }
 
 // listPendingRejections returns NodeStatus.Rejections.
-func (s *Service) listPendingRejections() state.RejectionPeriods {
-	state := s.GetState()
-	s.refusals.mutex.Lock()
-	defer s.refusals.mutex.Unlock()
+func (r *Recorder) listPendingRejections() state.RejectionPeriods {
+	state := r.getState()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	isReported := func(service string, times model.TimeRange) bool {
 		return state.Rejections.Periods[service].CoversRange(times) || state.IsRejectionObsolete(times)
 	}
-	s.refusals.pendingRejections = s.refusals.pendingRejections.DeleteRanges(isReported)
-	return s.refusals.pendingRejections
+	r.pendingRejections = r.pendingRejections.DeleteRanges(isReported)
+	return r.pendingRejections
 }
