@@ -233,6 +233,7 @@ func (p *pipeline) getNodeStatus() state.NodeStatus {
 		IsStoreFull:      storeSpace.NeedsCompaction,
 		IsStoringPaused:  storeSpace.FreeBytes <= 0,
 		DiskShortage:     p.disk.getShortage(),
+		MemoryBudget:     p.node.MemoryBudget,
 		AssemblyBytes:    assembler.MemoryBytes,
 		IsAssemblyFull:   assembler.IsFull,
 		HasFullPort:      p.receiver.HasFullPort(),

@@ -231,6 +231,7 @@ func (c *Controller) updateState(current *state.State, now time.Duration) {
 	current.StartTerm(c.termID, false)
 	upgradeIdentity(current)
 	c.markFillingDisks(current)
+	c.recordMemoryBudgets(current)
 	c.updateRefusalHistory(current)
 	c.updateRejections(current)
 	current.AdvanceFrontier(c.getFrontierLimit(current))

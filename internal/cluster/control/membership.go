@@ -47,7 +47,7 @@ func RegisterMember(current *state.State, request *Registration) error {
 			return state.ErrSuperseded
 		}
 		member.IsDraining, member.IsLeaving = previous.IsDraining, previous.IsLeaving
-		member.LastStreamBeforeDrain = previous.LastStreamBeforeDrain
+		member.LastStreamBeforeDrain, member.MemoryBudget = previous.LastStreamBeforeDrain, previous.MemoryBudget
 		member.IsDown = current.Evictions[node] != nil
 		if member.IncarnationID == 0 && member.Address == previous.Address { // A node of format version 5 does not set it.
 			member.IncarnationID = previous.IncarnationID

@@ -106,6 +106,8 @@ type Member struct {
 	Zone       string
 	// Options is nil if they are unknown, because a build of format version 3 has handled the registration.
 	Options *Options `cbor:",omitempty"`
+	// MemoryBudget is the node's last NodeStatus.MemoryBudget. It is zero before model.FormatVersion6.
+	MemoryBudget int64 `cbor:",omitempty"`
 	// IsDown is true while the node sends no heartbeats, reports a failed disk or is evicted.
 	IsDown bool
 	// IsDiskFilling is true while the node is close to refusing requests for lack of disk space.

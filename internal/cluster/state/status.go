@@ -68,6 +68,8 @@ type NodeStatus struct {
 	IsStoringPaused bool `cbor:",omitempty"`
 	// DiskShortage says why the node has no disk space for requests, or is empty.
 	DiskShortage string `cbor:",omitempty"`
+	// MemoryBudget is the node's whole budget in bytes, or zero until it has started its pipeline.
+	MemoryBudget int64 `cbor:",omitempty"`
 	// AssemblyBytes is the assembler's memory, and IsAssemblyFull is true at its budget.
 	AssemblyBytes  int64 `cbor:",omitempty"`
 	IsAssemblyFull bool  `cbor:",omitempty"`

@@ -27,6 +27,8 @@ type reportPart struct {
 	Digest    uint64 `cbor:",omitempty"`
 	Index     int    `cbor:",omitempty"`
 	LastIndex int    `cbor:",omitempty"`
+	// CountsLimit is the argument of countsCache.isFull. It is zero before model.FormatVersion6.
+	CountsLimit int `cbor:",omitempty"`
 }
 
 type reportContent struct {
@@ -42,7 +44,8 @@ type reportContent struct {
 func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
 	var cursors []model.Time
 	for _, part := range splitReport(report, report.Range.From >= c.view.GetState().GetStoredMarksStart()) {
-		part.Acknowledged = min(c.view.GetState().Reported, report.Range.From)
+		current := c.view.GetState()
+		part.Acknowledged, part.CountsLimit = min(current.Reported, report.Range.From), getCountsLimit(current, shard)
 		result, err := c.proposeCommand(ctx, shard, reportCommand, part)
 		if err != nil {
 			return nil, err

@@ -46,15 +46,15 @@ func (m *machine) applyReport(part reportPart) commandResult {
 		}
 		cursors = append(cursors, m.cursors[partition])
 	}
-	m.updateReported()
+	m.updateReported(part.CountsLimit)
 	return commandResult{Cursors: cursors}
 }
 
-func (m *machine) updateReported() {
+func (m *machine) updateReported(countsLimit int) {
 	previous, reported := m.State.Progress.Reported, slices.Min(m.cursors)
 	m.State.Progress.Reported, m.areCursorsDirty = reported, true
-	if reported >= m.settings.GetBucket(previous).To || m.counts.isFull() {
-		m.foldJournal()
+	if reported >= m.settings.GetBucket(previous).To || m.counts.isFull(countsLimit) {
+		m.foldJournal(countsLimit)
 		m.deleteRows(stagingTable, model.TimeRange{To: reported})
 	}
 }
