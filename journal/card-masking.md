@@ -8,12 +8,13 @@ The Collector configuration masked with six copies of a 400-character regular ex
 ## Choice
 
 `otlp.TextReplacer` walks the wire format by the schema, so a new field of text is covered once the schema lists it, and
-unknown fields are searched as bytes. It collects edits and copies the request once, and only if something matches.
+unknown fields are searched as bytes. It copies the request as it goes, from the first match on, and corrects length prefixes in the copy.
 `mask.ReplaceCardNumbers` is the text rule, which a template encoder can call on constants and slots.
 
 | Option | Result |
 |---|---|
 | Rebuild each message on the way up | Not built. It copies a value once for each enclosing message, which is about 190 times at the nesting limit. |
+| Collect the edits, and apply them at the end | The first version. It took 200 bytes for each masked value: 570 MB for a 30 MiB request of numbers. |
 | Search the raw request for digits, and parse only on a hit | Not built. Integers and doubles are not text, so the walk is needed anyway. |
 | Any grouping for any part of a sequence | Rejected. A list of 100 small numbers has hundreds of parts with 13 to 19 digits, and a tenth pass the Luhn check. A whole sequence may have any grouping; a part needs groups of three or more. |
 | Try `%224111…` both with and without its escape | The first version. With 22 in front, Visa's test number is a valid Mastercard number, so the escape was masked too. The reading with the escape now has precedence. |

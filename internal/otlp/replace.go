@@ -1,7 +1,6 @@
 package otlp
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -28,58 +27,50 @@ type TextReplacer struct {
 // ReplaceInRequest returns request with the replacements, or request itself if there are none. It does not modify
 // request.
 func (t *TextReplacer) ReplaceInRequest(request []byte) ([]byte, error) {
-	walker := replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1)}
-	sizeChange := walker.visitMessage(tracesDataMessage, request, 0, 0)
+	walker := replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1), request: request}
+	walker.visitMessage(tracesDataMessage, request, 0, 0)
 	if walker.isInvalid {
 		return nil, validateMessage(tracesDataMessage, request, 0)
 	}
-	if len(walker.edits) == 0 {
+	if walker.output == nil {
 		return request, nil
 	}
-	slices.SortFunc(walker.edits, func(a, b edit) int { return cmp.Compare(a.start, b.start) })
-	output := make([]byte, 0, len(request)+sizeChange)
-	copiedEnd := 0
-	for _, edit := range walker.edits {
-		output = append(output, request[copiedEnd:edit.start]...)
-		output = append(output, edit.replacement...)
-		copiedEnd = edit.end
-		if edit.origin != nil && t.OnReplace != nil {
-			t.OnReplace(edit.origin.service, edit.origin.key)
-		}
-	}
-	return append(output, request[copiedEnd:]...), nil
+	return append(walker.output, request[walker.copiedEnd:]...), nil
 }
 
-// edit replaces request[start:end].
-type edit struct {
-	start, end  int
-	replacement []byte
-	// origin is nil for a length prefix.
-	origin *editOrigin
-}
-
-type editOrigin struct{ service, key string }
-
-// replacementWalker collects the edits of one request, so that the request is copied once at any depth of nesting. Its
-// visit methods take the offset of their data in the request, and return the change of that data's size.
+// replacementWalker rewrites one request in one pass. Its visit methods take the offset of their data in the request.
 type replacementWalker struct {
 	*TextReplacer
 	// minNumber is the lowest magnitude with MinSize digits.
 	minNumber float64
-	edits     []edit
-	isInvalid bool
-	digits    [32]byte
+	request   []byte
+	// output is the rewritten request[:copiedEnd]. It is nil until the first replacement.
+	output             []byte
+	copiedEnd          int
+	service, attribute lazyName
+	isInvalid          bool
+	digits             [32]byte
 }
 
-func (w *replacementWalker) visitMessage(message messageType, data []byte, offset, depth int) (sizeChange int) {
+// lazyName is the name of the enclosing ResourceSpans or outermost KeyValue, which only a replacement needs.
+type lazyName struct {
+	// message is nil outside such a message.
+	message    []byte
+	text       string
+	isResolved bool
+}
+
+// getSizeChange returns the growth of the request by the replacements so far.
+func (w *replacementWalker) getSizeChange() int { return len(w.output) - w.copiedEnd }
+
+func (w *replacementWalker) visitMessage(message messageType, data []byte, offset, depth int) {
 	if message.isCollection() {
 		depth++
 	}
 	if depth > MaxNesting {
 		w.isInvalid = true
-		return 0
+		return
 	}
-	firstEdit := len(w.edits)
 	reader := fieldReader{data: data}
 	for fieldStart := 0; reader.readField(); fieldStart = reader.end {
 		wireType := protowire.Type(reader.tag & 7)
@@ -91,40 +82,44 @@ func (w *replacementWalker) visitMessage(message messageType, data []byte, offse
 		case wireType != field.kind.getWireType():
 			w.isInvalid = true
 		case field.kind == messageKind:
-			sizeChange += w.visitMessageField(field.message, &reader, fieldStart, offset, depth)
+			w.visitMessageField(field.message, &reader, fieldStart, offset, depth)
 		case field.kind == stringKind || field.kind == bytesKind:
 			w.visitText(field.name, reader.getValue(), offset+reader.start)
 		case field.kind == int64Kind || field.kind == doubleKind:
-			sizeChange += w.visitNumber(field.kind, reader.getValue(), offset+fieldStart, offset+reader.end)
+			w.visitNumber(field.kind, reader.getValue(), offset+fieldStart, offset+reader.end)
 		}
 	}
 	w.isInvalid = w.isInvalid || reader.errorCode != 0
-	if len(w.edits) == firstEdit || w.isInvalid {
-		return sizeChange
-	}
-	if message == keyValueMessage && w.ExemptKeys[string(findLastValue(data, tagKey))] {
-		w.edits = w.edits[:firstEdit]
-		return 0
-	}
-	w.setOrigins(w.edits[firstEdit:], message, data, depth)
-	return sizeChange
 }
 
 // visitMessageField visits the current field of reader, whose tag is at fieldStart, and corrects its length prefix.
-func (w *replacementWalker) visitMessageField(
-	message messageType, reader *fieldReader, fieldStart, offset, depth int,
-) int {
+func (w *replacementWalker) visitMessageField(message messageType, reader *fieldReader, fieldStart, offset, depth int) {
 	value := reader.getValue()
 	if message == keyValueMessage && w.isUnchangedAttribute(value) {
-		return 0
+		return
 	}
-	sizeChange := w.visitMessage(message, value, offset+reader.start, depth)
-	if sizeChange == 0 {
-		return 0
+	if message == keyValueMessage && w.ExemptKeys[string(findLastValue(value, tagKey))] {
+		w.isInvalid = w.isInvalid || validateMessage(message, value, depth) != nil
+		return
 	}
-	header := binary.AppendUvarint(binary.AppendUvarint(nil, reader.tag), uint64(len(value)+sizeChange))
-	w.edits = append(w.edits, edit{start: offset + fieldStart, end: offset + reader.start, replacement: header})
-	return sizeChange + len(header) - (reader.start - fieldStart)
+	if message == resourceSpansMessage {
+		w.service = lazyName{message: value}
+	}
+	isOutermostAttribute := message == keyValueMessage && depth == 0
+	if isOutermostAttribute {
+		w.attribute = lazyName{message: value}
+	}
+	earlierChange := w.getSizeChange()
+	w.visitMessage(message, value, offset+reader.start, depth)
+	if isOutermostAttribute {
+		w.attribute = lazyName{}
+	}
+	if sizeChange := w.getSizeChange() - earlierChange; sizeChange != 0 {
+		var buffer [2 * binary.MaxVarintLen64]byte
+		header := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], reader.tag), uint64(len(value)+sizeChange))
+		// The value moves only if the size of its length prefix changes.
+		w.output = slices.Replace(w.output, offset+fieldStart+earlierChange, offset+reader.start+earlierChange, header...)
+	}
 }
 
 // isUnchangedAttribute is a fast path for a short KeyValue with one scalar. A false result says nothing.
@@ -144,19 +139,28 @@ func (w *replacementWalker) isUnchangedAttribute(attribute []byte) bool {
 
 func (w *replacementWalker) visitText(fieldName string, text []byte, offset int) {
 	if replacement := w.replaceText(text); replacement != nil {
-		w.edits = append(w.edits, edit{offset, offset + len(text), replacement, &editOrigin{key: "(" + fieldName + ")"}})
+		w.skipRange(offset, offset+len(text))
+		w.output = append(w.output, replacement...)
+		w.reportReplacement(fieldName)
 	}
 }
 
 // visitNumber visits the field request[start:end] of an AnyValue.
-func (w *replacementWalker) visitNumber(kind fieldKind, value []byte, start, end int) int {
-	replacement := w.replaceNumber(kind, value)
-	if replacement == nil {
-		return 0
+func (w *replacementWalker) visitNumber(kind fieldKind, value []byte, start, end int) {
+	if replacement := w.replaceNumber(kind, value); replacement != nil {
+		w.skipRange(start, end)
+		w.output = appendBytesField(w.output, tagStringValue, replacement)
+		w.reportReplacement("")
 	}
-	field := appendBytesField(nil, tagStringValue, replacement)
-	w.edits = append(w.edits, edit{start, end, field, &editOrigin{}})
-	return len(field) - (end - start)
+}
+
+// skipRange copies the request up to start, and omits it from there to end.
+func (w *replacementWalker) skipRange(start, end int) {
+	if w.output == nil {
+		w.output = make([]byte, 0, len(w.request)+len(w.request)/8)
+	}
+	w.output = append(w.output, w.request[w.copiedEnd:start]...)
+	w.copiedEnd = end
 }
 
 func (w *replacementWalker) replaceText(text []byte) []byte {
@@ -177,30 +181,29 @@ func (w *replacementWalker) replaceNumber(kind fieldKind, value []byte) []byte {
 	return nil
 }
 
-// setOrigins names the attribute or the service of the edits in data, if data is an attribute or a ResourceSpans.
-func (w *replacementWalker) setOrigins(edits []edit, message messageType, data []byte, depth int) {
-	var name []byte
-	switch {
-	case message == keyValueMessage && depth == 0:
-		name = findLastValue(data, tagKey)
-	case message == resourceSpansMessage:
-		name = findServiceName(data)
-	default:
+func (w *replacementWalker) reportReplacement(fieldName string) {
+	if w.OnReplace == nil {
 		return
 	}
-	if replacement := w.replaceText(name); replacement != nil {
-		name = replacement
+	service := w.resolveName(&w.service, findServiceName)
+	if w.attribute.message == nil {
+		w.OnReplace(service, "("+fieldName+")")
+		return
 	}
-	text := string(name)
-	for _, edit := range edits {
-		switch {
-		case edit.origin == nil:
-		case message == keyValueMessage:
-			edit.origin.key = text
-		default:
-			edit.origin.service = text
+	findKey := func(keyValue []byte) []byte { return findLastValue(keyValue, tagKey) }
+	w.OnReplace(service, w.resolveName(&w.attribute, findKey))
+}
+
+func (w *replacementWalker) resolveName(name *lazyName, findText func(message []byte) []byte) string {
+	if !name.isResolved {
+		text := findText(name.message)
+		if replacement := w.replaceText(text); replacement != nil {
+			text = replacement
 		}
+		name.text = string(text)
+		name.isResolved = true
 	}
+	return name.text
 }
 
 // findServiceName returns the string value of the first service.name of a ResourceSpans, or nil.

@@ -11,7 +11,9 @@ type ReplacementDetector struct {
 
 // NewDetector returns a detector that never calls OnReplace.
 func (t *TextReplacer) NewDetector() *ReplacementDetector {
-	return &ReplacementDetector{walker: replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1)}}
+	silent := *t
+	silent.OnReplace = nil
+	return &ReplacementDetector{walker: replacementWalker{TextReplacer: &silent, minNumber: math.Pow10(t.MinSize - 1)}}
 }
 
 // ChangesSpan takes the fields of a span.
@@ -43,7 +45,7 @@ func (d *ReplacementDetector) ChangesSlot(literal []byte, fieldTag byte) bool {
 }
 
 func (d *ReplacementDetector) changesMessage(message messageType, data []byte) bool {
-	d.walker.edits, d.walker.isInvalid = nil, false
+	d.walker = replacementWalker{TextReplacer: d.walker.TextReplacer, minNumber: d.walker.minNumber, request: data}
 	d.walker.visitMessage(message, data, 0, 0)
-	return len(d.walker.edits) > 0 || d.walker.isInvalid
+	return d.walker.output != nil || d.walker.isInvalid
 }

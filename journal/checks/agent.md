@@ -21,7 +21,7 @@ Results are for e6249731, which has frames, unless a row names another commit. "
 | A damaged or rejected file stays, and delays no other | 20 damaged files before 280 intact ones; 10 that a mock rejects | Each took a second on c29dc332. Fixed. |
 | Card numbers are masked, and nothing else changes | 84 spellings in every field. About 300,000 spans of few templates with variable digits. | Tabs and several Unicode spaces and dashes were no separators. Fixed. Slashes and line breaks are none. |
 | No card number is in a log, a metric, a message or the spool | Invalid and malformed requests | Messages about JSON quoted them, and two forms reached the spool. Fixed. |
-| Memory is bounded | e355397e. Floods of 63 MiB requests without a cluster. | 183 to 381 MB. The manual's bound lacked the replayed request. Known issue "Masking memory". |
+| Memory is bounded | e355397e. Floods of 63 MiB requests without a cluster. | 183 to 381 MB. The manual's bound lacked the replayed request. Masking took 200 bytes a value, which is fixed. |
 
 The verifier accepted a masked part of a longer number, and a number without an issuer's prefix. It now rejects both. It cannot tell whether an
 endpoint masks, and it may not import the masker.

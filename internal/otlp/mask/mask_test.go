@@ -2,7 +2,6 @@ package mask
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/testkit/loadgen"
-	"flowdedup/test/knownissues"
 )
 
 const (
@@ -146,10 +144,7 @@ func TestMaskingManyValuesAllocatesFewCopiesOfTheRequest(t *testing.T) {
 	require.NoError(t, err)
 	size := otlptest.MeasureAllocation(func() { _, err = New(Config{}).MaskRequest(request) })
 	require.NoError(t, err)
-	if size > 8*len(request) {
-		err = fmt.Errorf("masking a request of %d bytes allocates %d bytes", len(request), size)
-	}
-	knownissues.ExpectFailure(t, err)
+	require.LessOrEqual(t, size, 8*len(request))
 }
 
 func FuzzMaskedRequestIsValid(f *testing.F) {
