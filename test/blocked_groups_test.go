@@ -85,6 +85,16 @@ func overwriteRaftStore(t *testing.T, node *harness.Node) {
 
 func TestRunbookGroupWithTwoDamagedReplicas(t *testing.T) {
 	t.Parallel()
+	checkLossOfTwoReplicas(t, func(node *harness.Node) { overwriteRaftStore(t, node) })
+}
+
+func TestRunbookGroupWithTwoEmptiedReplicas(t *testing.T) {
+	t.Parallel()
+	checkLossOfTwoReplicas(t, (*harness.Node).WipeDisk)
+}
+
+// checkLossOfTwoReplicas applies destroyStore to the only two nodes that have the latest records.
+func checkLossOfTwoReplicas(t *testing.T, destroyStore func(*harness.Node)) {
 	cluster := harness.Start(t, harness.Options{})
 	damaged, lagging := cluster.Nodes[:2], cluster.Nodes[2]
 	keptArrival := storeFlows(cluster, lagging, 1)
@@ -92,7 +102,7 @@ func TestRunbookGroupWithTwoDamagedReplicas(t *testing.T) {
 	laterArrival := storeFlows(cluster, damaged[0], 101)
 	for _, node := range damaged {
 		node.Kill()
-		overwriteRaftStore(t, node)
+		destroyStore(node)
 	}
 	for _, node := range cluster.Nodes {
 		node.Start()

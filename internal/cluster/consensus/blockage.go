@@ -8,9 +8,10 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// A quarantined store may hold committed entries that every intact log lacks. While that is possible, no restarted
-// replica is validated, and none copies a log. The wait ends with a merge, with the election of a leader by replicas
-// that have kept running, or with a forced reconfiguration. See journal/quarantined-entries.md.
+// A quarantined store, or the previous disks of an emptied quorum, may hold committed entries that every intact log
+// lacks. While that is possible, no restarted replica is validated, and none copies a log. The wait ends with a merge,
+// with the return of a disk, with the election of a leader by replicas that have kept running, or with a forced
+// reconfiguration. See journal/quarantined-entries.md and journal/emptied-quorum.md.
 
 // Blockage describes a group whose nodes all respond, and that continues only after ForceReconfiguration.
 type Blockage struct {
@@ -26,7 +27,7 @@ func (s *Service) FindBlockage(ctx context.Context, id GroupID, peers []Peer) *B
 	results := s.probeAllNodes(ctx, id, listAddresses(peers))
 	blockage := &Blockage{HasReplica: results.hasIntactLog()}
 	isMergePending := results.hasQuarantineAhead() && results.findMostAdvancedVoter().IsMergePending
-	if !results.hasResponses(peers) || isMergePending || blockage.HasReplica && !results.mayLackQuarantinedEntries() {
+	if !results.hasResponses(peers) || isMergePending || blockage.HasReplica && !results.mayLackCommittedEntries() {
 		return nil
 	}
 	for _, peer := range peers {
@@ -80,9 +81,10 @@ func (p probeResults) hasQuarantineAhead() bool {
 	return quarantinedLast.Compare(intact.findMostAdvanced().Last) > 0
 }
 
-// mayLackQuarantinedEntries reports whether a quarantined store may hold a committed entry that no intact log has. A
-// quarantined log whose end is unreadable can do so unless a quorum of the voters has logs with known ends.
-func (p probeResults) mayLackQuarantinedEntries() bool {
+// mayLackCommittedEntries reports whether an entry that no intact log has may have been committed. A quarantined log
+// whose end is unreadable can hold one unless a quorum of the voters has logs with known ends. Emptied voters can
+// have committed one if they are a quorum.
+func (p probeResults) mayLackCommittedEntries() bool {
 	results := p.includeQuarantines()
 	hasKnownEnd := func(voter raftstore.Member) bool {
 		response := results.getResponse(voter.Node)
@@ -92,8 +94,14 @@ func (p probeResults) mayLackQuarantinedEntries() bool {
 		response := results.getResponse(m.Node)
 		return m.IsVoter() && response != nil && response.HasQuarantine && !hasKnownEnd(m)
 	}
+	// A founder that has its store may have yet to receive its first log.
+	isEmptied := func(voter raftstore.Member) bool {
+		response := results.getResponse(voter.Node)
+		return response != nil && response.StoreID != voter.StoreID && !hasKnownEnd(voter)
+	}
 	lacksQuorum := func(candidate raftstore.Membership) bool {
-		return slices.ContainsFunc(candidate.Members, hasUnreadableEnd) && !candidate.HasQuorum(hasKnownEnd)
+		return candidate.HasQuorum(isEmptied) ||
+			slices.ContainsFunc(candidate.Members, hasUnreadableEnd) && !candidate.HasQuorum(hasKnownEnd)
 	}
 	return p.hasQuarantineAhead() || slices.ContainsFunc(results.listMemberships(), lacksQuorum)
 }

@@ -11,6 +11,8 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
 )
 
 func (f *fixture) findBlockage() *consensus.Blockage {
@@ -89,6 +91,52 @@ func TestGroupWaitsIfBothCurrentReplicasHaveDamagedBatchCounters(t *testing.T) {
 		f.startWithDamagedBatchCounters(f.Nodes[1])
 		f.Nodes[2].Start()
 		f.requireLossOnlyAfterDeclaration(older, true, 0, 1)
+	})
+}
+
+// emptyQuorum commits keys that only the first two nodes have, and restarts those with empty disks. It returns the keys of
+// the third node, and a function that restarts the two with their previous disks.
+func (f *fixture) emptyQuorum() (remainingKeys map[string]string, restoreDisks func()) {
+	f.requireReplicatedState(0)
+	f.World.Isolate(f.Nodes[2].Machine)
+	remainingKeys = maps.Clone(f.expected)
+	f.writeKeys(5, 10)
+	emptied := f.Nodes[:2]
+	var snapshots []simhost.Snapshot
+	var storeIDs []uint64
+	for _, node := range emptied {
+		snapshots, storeIDs = append(snapshots, node.Machine.TakeSnapshot()), append(storeIDs, node.StoreID)
+		node.WipeDisk()
+	}
+	f.Nodes[2].Machine.ResetConnections()
+	f.endFaults()
+	time.Sleep(time.Minute)
+	f.requireUnavailable()
+	return remainingKeys, func() {
+		for index, node := range emptied {
+			node.StoreID = storeIDs[index]
+			restartFromSnapshot(node, snapshots[index])
+		}
+	}
+}
+
+func TestEmptiedQuorumLosesEntriesOnlyAfterTheDeclaration(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, f *fixture) {
+		f.expected, _ = f.emptyQuorum()
+		require.Equal(t, &consensus.Blockage{
+			HasReplica: true, NodesWithoutLog: []model.NodeID{f.Nodes[0].Node, f.Nodes[1].Node},
+		}, f.findBlockage())
+		f.requireForced(true)
+		f.requireReplicatedState(1)
+		require.Nil(t, f.findBlockage())
+	})
+}
+
+func TestEmptiedQuorumLosesNoEntryIfItsDisksReturn(t *testing.T) {
+	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
+		_, restoreDisks := f.emptyQuorum()
+		restoreDisks()
+		f.requireReplicatedState(0)
 	})
 }
 

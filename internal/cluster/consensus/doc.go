@@ -19,8 +19,8 @@
 //     of a committed membership that excludes it.
 //  5. A snapshot is written beside the current state and installed by one atomic batch.
 //  6. A file of attached rows is synced before a batch refers to it, and removed after its deletion is durable.
-//  7. While a quarantined store may hold a committed entry that no intact log has, no restarted replica is validated
-//     (blockage.go). A merge (merge.go) or a forced reconfiguration (force.go) ends that.
+//  7. While a quarantined store or an emptied quorum may have committed an entry that no intact log has, no restarted
+//     replica is validated (blockage.go). A merge (merge.go) or a forced reconfiguration (force.go) ends that.
 //
 // docs/formats/raft-store.md describes the keys and messages.
 package consensus

@@ -33,6 +33,8 @@ type probeRequest struct {
 type probeResponse struct {
 	Node    model.NodeID
 	Address string
+	// StoreID is zero in the response of a release before format version 6.
+	StoreID uint64 `cbor:",omitempty"`
 	// Record is zero if the node has never had a replica.
 	Record raftstore.Record
 	// Last is zero if the node holds no log.
@@ -65,7 +67,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		group.mayHaveHistory = group.mayHaveHistory || request.IsForcing
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
 		response.Quarantined, response.IsMergePending = group.quarantined, group.isMergePending
-		response.HasQuarantine = s.store.HasQuarantine()
+		response.StoreID, response.HasQuarantine = s.config.Process.StoreID, s.store.HasQuarantine()
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex

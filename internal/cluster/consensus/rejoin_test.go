@@ -70,15 +70,11 @@ func TestRolledBackReplicaFormsNoQuorumWithLaggingReplica(t *testing.T) {
 	})
 }
 
-func TestMajorityRejoinsFromLastCopy(t *testing.T) {
+func TestRolledBackMajorityRejoinsFromLastCopy(t *testing.T) {
 	runInVirtualTime(t, 3, func(_ *testing.T, f *fixture) {
 		for index := range f.Nodes {
 			first, second := f.Nodes[index], f.Nodes[(index+1)%3]
 			snapshots := []simhost.Snapshot{first.Machine.TakeSnapshot(), second.Machine.TakeSnapshot()}
-			first.WipeDisk()
-			second.WipeDisk()
-			first.Start()
-			second.Start()
 			f.requireReplicatedState(0)
 			restartFromSnapshot(first, snapshots[0])
 			restartFromSnapshot(second, snapshots[1])

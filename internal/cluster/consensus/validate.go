@@ -109,6 +109,7 @@ func (r *replica) finishProbes(remote probeResults) {
 	state.isProbing = false
 	local := &probeResponse{Node: r.service.config.Process.Node, Record: *record, Last: r.log.getLastPosition()}
 	local.Quarantined, local.HasQuarantine = r.group.quarantined, r.service.store.HasQuarantine()
+	local.StoreID = r.service.config.Process.StoreID
 	results := append(probeResults{local}, remote...)
 	// Only a node that holds a log proves that this replica is not the last copy.
 	if slices.ContainsFunc(remote, func(response *probeResponse) bool {
@@ -130,7 +131,7 @@ func (r *replica) finishProbes(remote probeResults) {
 	if state.obstacle == "" {
 		r.adoptBounds(source, results.getHighestTerm())
 	}
-	if r.node != nil && slices.Contains(voters, local) && !results.mayLackQuarantinedEntries() {
+	if r.node != nil && slices.Contains(voters, local) && !results.mayLackCommittedEntries() {
 		r.requestLogCopy(source)
 	}
 }
@@ -172,8 +173,8 @@ func (r *replica) findObstacle(results probeResults) string {
 	if missing := results.listMissingNodes(r.group.placement.Desired); len(missing) > 0 {
 		return fmt.Sprintf(" by nodes %v", missing)
 	}
-	if results.mayLackQuarantinedEntries() {
-		return ", because a quarantined store may hold committed entries that no intact replica has"
+	if results.mayLackCommittedEntries() {
+		return ", because emptied or damaged disks may have held committed entries that no intact replica has"
 	}
 	// A change of the membership needs a majority, so one of a current majority would know of it.
 	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil && !results.hasCurrentQuorum() {

@@ -15,7 +15,7 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// A group elects no leader if none of its nodes has a replica, or if a damaged store may hold committed entries that
+// A group elects no leader if most of its nodes have no replica, or if a damaged store may hold committed entries that
 // its replicas lack. It does not continue by itself, because the previous disks may only be unmounted, or may still be
 // repaired. The operator gives them up with DeclareLost, and the nodes stay members.
 
@@ -52,12 +52,13 @@ func (s *Service) probeGroup(
 	if blockage == nil {
 		return nil
 	}
-	// A founder that has its directory, and no quarantined store, has yet to create the group.
+	// If no node has a log or a quarantined store, a founder that has its directory has yet to create the group.
 	isFounder := func(ping *clock.Ping) bool {
 		return slices.Contains(group.Founders, state.Replica{Node: ping.Process.Node, StoreID: ping.Process.StoreID})
 	}
 	pings := s.Clock.PingMembers(ctx, members, state.PeerCallTimeout)
-	if len(pings) < len(members) || !blockage.HasQuarantine && slices.ContainsFunc(pings, isFounder) {
+	hasHistory := blockage.HasReplica || blockage.HasQuarantine
+	if len(pings) < len(members) || !hasHistory && slices.ContainsFunc(pings, isFounder) {
 		return nil
 	}
 	nodes := slices.DeleteFunc(blockage.NodesWithoutLog, func(node model.NodeID) bool {

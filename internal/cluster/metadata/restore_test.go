@@ -55,7 +55,7 @@ func TestLaterNodesThatStartFirstDoNotUndoARestore(t *testing.T) {
 	}
 }
 
-func TestLaterNodeContinuesOnceTheOldDisksAreEmptied(t *testing.T) {
+func TestLaterNodeContinuesOnceTheOldDisksAreEmptiedAndDeclaredLost(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		founders, added := c.replaceFounderAndRollBack()
@@ -64,7 +64,9 @@ func TestLaterNodeContinuesOnceTheOldDisksAreEmptied(t *testing.T) {
 		c.crashNodes(founders[:2]...)
 		founders[0].wipeDisk()
 		founders[1].wipeDisk()
-		c.startNodes(founders[:2]...)
+		startWithoutWaiting(founders[:2]...)
+		time.Sleep(time.Minute)
+		require.NoError(c, added[0].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
 		c.requireProgress(added[0], founders[0], founders[1])
 		require.NotContains(c, founders[0].GetState().Members, founders[2].getID())
 	})

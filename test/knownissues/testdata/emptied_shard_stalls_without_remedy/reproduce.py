@@ -2,8 +2,8 @@
 
 --control declares those nodes lost before it restarts them.
 """
-import os, re, shutil, signal, sys, time
-from operator_cluster import Cluster, Node, build_span, log_message, run_main, wait_until
+import os, shutil, signal, sys, time
+from operator_cluster import Cluster, build_span, log_message, run_main
 
 
 def reproduce_bug() -> bool:
@@ -24,19 +24,10 @@ def reproduce_bug() -> bool:
         for node in emptied:
             node.start_process()
         if "--control" not in sys.argv:
-            # A later request can name further shards, whose nodes had not joined yet.
-            while node_ids := wait_until(lambda: find_emptied_nodes(survivor), 20, "a remedy", is_required=False):
-                log_message("declare-lost:", survivor.require_command("node", "declare-lost", *node_ids))
+            survivor.declare_emptied_nodes_lost()
         is_sealed = survivor.wait_until_sealed(is_required=False)
         log_message(survivor.describe_status())
         return not is_sealed or not survivor.list_buckets()[0]["may_have_lost_spans"]
-
-
-def find_emptied_nodes(node: Node) -> list[str]:
-    for problem in node.read_api("/status")["problems"]:
-        if "lost every replica" in problem["description"]:
-            return re.search("declare-lost ([^`]+)`", problem["remedy"])[1].split()
-    return []
 
 
 run_main(reproduce_bug)

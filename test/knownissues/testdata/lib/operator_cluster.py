@@ -150,6 +150,18 @@ class Node:
     def list_buckets(self) -> list[Any]:
         return (self.read_api("/buckets") or {"buckets": []})["buckets"]
 
+    def find_emptied_nodes(self) -> list[str]:
+        """Returns the nodes that `status` names for the first blocked group."""
+        for problem in self.read_api("/status")["problems"]:
+            if "run with empty, old or damaged disks" in problem["description"]:
+                return problem["remedy"].split("declare-lost ")[1].split("`")[0].split()
+        return []
+
+    def declare_emptied_nodes_lost(self) -> None:
+        # A later request can name further shards, whose nodes had not joined yet.
+        while node_ids := wait_until(self.find_emptied_nodes, 20, "a remedy", is_required=False):
+            log_message("declare-lost:", self.require_command("node", "declare-lost", *node_ids))
+
     def wait_until_sealed(self, time_ms: float | None = None, timeout: float = 130, is_required: bool = True) -> Any:
         time_ms = time_ms or time.time() * 1000
         return wait_until(lambda: any(bucket["state"] == "sealed" and parse_time(bucket["end"]) > time_ms for bucket in self.list_buckets()),

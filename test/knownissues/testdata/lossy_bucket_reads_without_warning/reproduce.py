@@ -33,6 +33,7 @@ def run_scenario() -> bool | None:
                 shutil.rmtree(node.directory)
             node.start_process()
         reader = nodes[2]
+        reader.declare_emptied_nodes_lost()
         reader.wait_until_sealed(range_time)
         baseline, bucket = (next(bucket for bucket in reader.list_buckets() if parse_time(bucket["end"]) > moment) for moment in (baseline_time, range_time))
         log_message(f"flows: {baseline['flow_count']} in the baseline, {bucket['flow_count']} in the range; may_have_lost_spans: {bucket['may_have_lost_spans']}")
