@@ -229,3 +229,34 @@ func TestNameRulesMakeAFlowUnknownUntilItIsStoredAgain(t *testing.T) {
 		requireSubset(t, whole, storeRenamed(4, "reserve"))
 	})
 }
+
+// buildManyServices returns a trace whose shape omits more services than it can name, the last being "last".
+func buildManyServices(traceNumber int, root string) []harness.Span {
+	spans := buildFan(traceNumber, root)
+	for index := range 1000 {
+		spans = append(spans, harness.Span{
+			Trace: spans[0].Trace, ID: uint64(index + 2), Parent: uint64(index + 1),
+			Service: fmt.Sprint("worker ", index), Name: fmt.Sprintf("step %030d", index),
+		})
+	}
+	spans[len(spans)-1].Service = "last"
+	return spans
+}
+
+func TestShapeThatOmitsHundredsOfServicesContainsOnlyFlowsOfThose(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		// Without its root, the shape is compared with the flows of every root.
+		spans := buildManyServices(1, "batch")[1:]
+		whole := storeFlow(c, spans)
+		for round := range 2 {
+			name := fmt.Sprint("checkout ", round)
+			requireNew(t, storeFlow(c, buildFan(10+round, name)))
+			omitted := harness.Span{Trace: harness.NewTraceID(20 + round), Service: "last", Name: name}
+			requireSubset(t, whole, storeFlow(c, []harness.Span{omitted}))
+			// The second round uses indexes that are loaded from the flow table.
+			c.StopNodes()
+			c.StartNodes()
+			c.WaitUntilReady()
+		}
+	})
+}

@@ -66,6 +66,23 @@ func (s *Shape) ListOmittedServices() (services []string, omitsAny bool) {
 	return services, false
 }
 
+// SetOmittedServices replaces the omitted services of s with a list of any length. spanCounts has the number of
+// spans of each service in the trace of s, and is overwritten.
+func (s *Shape) SetOmittedServices(spanCounts map[string]int) {
+	for _, node := range s.Nodes {
+		spanCounts[s.Labels[node.Label].Service]--
+	}
+	s.omitted = omittedServices{}
+	for service, count := range spanCounts {
+		if len(service) > maxStringSize { // A label has only its prefix.
+			service = anyService
+		}
+		if count > 0 {
+			s.omitted[service] = true
+		}
+	}
+}
+
 // MayHaveService reports whether a node of s, or a span that its truncation has removed, may be of a selected service.
 func (s *Shape) MayHaveService(isSelected func(service string) bool) bool {
 	for service := range s.getOmittedServices() {

@@ -2,8 +2,10 @@ package registry
 
 import (
 	"slices"
+	"strings"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/subset"
@@ -35,6 +37,37 @@ func (s *Snapshot) visitShapes(headers []*Header, visit func(index int, flow *sh
 	}
 }
 
+// visitRepresentative passes the parts of header's representative to visit.
+func (s *Snapshot) visitRepresentative(header *Header, visit func(part []byte) error) {
+	trace := otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		data := make([]byte, min(header.location.size-offset, maxInlineTraceSize))
+		s.readData([]Location{header.location}, offset, [][]byte{data})
+		return data, header.location.size, s.err
+	}}
+	s.recordError(trace.VisitParts(maxInlineTraceSize, visit))
+}
+
+func omitsUnnamedServices(flow *shape.Shape) bool {
+	_, omitsAny := flow.ListOmittedServices()
+	return omitsAny
+}
+
+// completeOmittedServices reads the services that flow omits from header's representative, unless flow names them all.
+// It would otherwise have every label, and so contain unrelated flows.
+func (s *Snapshot) completeOmittedServices(header *Header, flow *shape.Shape) {
+	if !omitsUnnamedServices(flow) {
+		return
+	}
+	var describer otlp.Describer
+	spanCounts, rules := map[string]int{}, new(model.IdentityRules)
+	s.visitRepresentative(header, func(part []byte) error {
+		return describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) {
+			spanCounts[strings.Clone(span.Service)]++
+		})
+	})
+	flow.SetOmittedServices(spanCounts)
+}
+
 func appendContainer(
 	containers []subset.Container, fingerprint model.Fingerprint, lifetime model.TimeRange, flow *shape.Shape,
 ) []subset.Container {
@@ -64,7 +97,7 @@ func (s *Snapshot) readContainers(from key, state *state.State) (containers []su
 		} else if flow.Shape != nil {
 			decoded, err := shapes.Decode(flow.Shape)
 			s.recordError(err)
-			if err == nil && !mayLackLabels(decoded, flow.FirstSeen, state) {
+			if err == nil && !mayLackLabels(decoded, flow.FirstSeen, state) && !omitsUnnamedServices(decoded) {
 				containers = appendContainer(containers, record.Fingerprint, lifetime, decoded)
 				return struct{}{}, idSize
 			}
@@ -79,6 +112,7 @@ func (s *Snapshot) readContainers(from key, state *state.State) (containers []su
 			lifetimes[index].From = headers[index].Representative.Start
 		}
 		flow = s.completeShape(headers[index], flow, state)
+		s.completeOmittedServices(headers[index], flow)
 		containers = appendContainer(containers, keys[index].Fingerprint, lifetimes[index], flow)
 		return true
 	})
@@ -95,6 +129,7 @@ func (s *Snapshot) readFirstContainers(keys []RecordKey) (containers []subset.Co
 		if header.FirstSeen == record.Bucket {
 			lifetime.From = header.Representative.Start
 		}
+		s.completeOmittedServices(header, flow)
 		containers = appendContainer(containers, record.Fingerprint, lifetime, flow)
 		return true
 	})

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 )
@@ -28,14 +27,9 @@ func (s *Snapshot) completeShape(header *Header, stored *shape.Shape, state *sta
 	if !mayLackLabels(stored, header.Representative.Start, state) {
 		return stored
 	}
-	trace := otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
-		data := make([]byte, min(header.location.size-offset, maxInlineTraceSize))
-		s.readData([]Location{header.location}, offset, [][]byte{data})
-		return data, header.location.size, s.err
-	}}
 	var builder shape.Builder
 	rules := state.Identity.GetRules(header.Representative.Start)
-	s.recordError(trace.VisitParts(maxInlineTraceSize, func(part []byte) error { return builder.AddSpans(part, rules) }))
+	s.visitRepresentative(header, func(part []byte) error { return builder.AddSpans(part, rules) })
 	rebuilt, err := new(shape.Decoder).Decode(builder.Encode(stored.SpanCount, 0))
 	if s.recordError(err); s.err != nil {
 		return stored
