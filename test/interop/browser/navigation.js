@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { fetchAPI, formatTraceID, listNumbers, sendSpans, waitUntilResponse, waitUntilSealed } from "./cluster.js";
+import { fetchAPI, formatTraceID, listNumbers, sendSpans, waitUntilSealed } from "./cluster.js";
 import { findTrace, getCard, openRoute, openTab, runOnPage, submitField, waitForView } from "./page.js";
 
 const bucketMilliseconds = Number(process.env.BUCKET_MILLISECONDS);
@@ -97,10 +97,19 @@ test("Back shows the same bucket's flows after another has been sealed", () => r
   assert.equal(await page.getByLabel("Bucket").inputValue(), bucket);
 }));
 
+test("the health is not unknown while a node looks for its leader", () => runOnPage(async (page) => {
+  await page.route("**/api/v1/status", (route) => setTimeout(9000).then(() => route.continue()).catch(() => {}));
+  await page.reload();
+  assert.equal(await page.locator("aside .badge").first().textContent(), "OK");
+}, {}, { allowsFailedRequests: true }));
+
 test("the overview says UNAVAILABLE when the other nodes are dead", () => runOnPage(async (page) => {
   await waitForView(page, "Nodes");
   for (const id of process.env.OTHER_NODE_PIDS.split(" ")) process.kill(Number(id), "SIGKILL");
-  await waitUntilResponse("status", ({ health }) => health === "unavailable");
+  // The first answers after the failure are the slowest.
+  await Promise.race([page.locator("aside .badge", { hasText: "UNAVAILABLE" }).waitFor(),
+    page.locator(".unknown-health").waitFor()]);
+  assert.equal(await page.locator(".unknown-health").count(), 0);
   // Both the health line and the table of nodes poll the status. This covers three rounds of each.
   const badges = new Set();
   for (let responseCount = 0; responseCount < 6; responseCount++) {

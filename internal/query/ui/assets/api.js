@@ -5,8 +5,8 @@ import { formatQuery } from "./routes.js";
 /** @import {Query} from "./routes.js" */
 /** @import {Status} from "./types.js" */
 
-/** A node without a quorum needs up to 4 s for its status. */
-export const statusTimeoutSeconds = 6;
+/** A node that has just lost its leader or its quorum needs up to 14 s for its status. */
+export const statusTimeoutSeconds = 16;
 
 let viewController = new AbortController();
 
