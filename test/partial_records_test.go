@@ -158,6 +158,8 @@ func TestLimitedServiceMarksOnlyTheRecordsThatItMayHaveCut(t *testing.T) {
 		} {
 			require.Equal(t, expected, flags{flows[name].MayBePartial, flows[name].IsNew, flows[name].SubsetOf != nil}, name)
 		}
+		changes := readChangesSince(t, c, api.Bucket{Start: flows["unrelated"].Bucket})
+		require.Equal(t, [3]int{4, 3, 0}, [3]int{changes.NewCount, changes.SubsetCount, changes.UnjudgedCount})
 	})
 }
 
