@@ -10,7 +10,7 @@ monotonic time is not over 100 ms before it. A refuted block goes to the standby
 request. If that follower refutes it too, the writer is the faulty one: it cancels both copies, takes the median time of the members, and answers
 `DEADLINE_EXCEEDED`.
 
-Followers cannot catch an error that the leader has given to all nodes. So a member no longer follows a reading that is over 100 ms away at once. It
+Followers cannot catch an error that the leader has given to all nodes. So a member no longer follows a reading at once unless [a slew explains it](bugs/leader-clock-rate.md). It
 repeats its heartbeat with `IsClockDisputed`, and the leader takes the members' median before it responds. A leader's lead of over 5 s is left alone,
 because it is a deliberate step, and the gap detector removes a jump of that size.
 
@@ -26,4 +26,4 @@ because it is a deliberate step, and the gap detector removes a jump of that siz
 its time is within 100 ms again: one request after a suspension, and for 40 ms after a jump of 140 ms, since cluster time cannot decrease.
 
 **Limits.** Two clocks that jump together, and a leader that jumps while none of its pings is answered, still move cluster time. Without a trusted
-source nothing can tell them from a pause. A leader's error below 100 ms between two heartbeats is followed, and only the wall clocks' slew removes it.
+source nothing can tell them from a pause.

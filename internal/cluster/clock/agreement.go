@@ -9,8 +9,8 @@ import (
 )
 
 // A machine cannot see a fault that affects both of its clocks, so no clock is believed alone. A stream's follower
-// confirms each arrival time, and a member asks the leader to check its clock before it follows a reading that is over
-// ClockTolerance away. In either dispute, Synchronize lets the majority decide. See journal/confirmed-arrivals.md.
+// confirms each arrival time, and a member asks the leader to check its clock before it follows a reading that no slew
+// explains. In either dispute, Synchronize lets the majority decide. See journal/confirmed-arrivals.md.
 
 // ReadBounds returns cluster time with its bounds. Latest allows for a pause or a suspension that is not examined yet.
 func (c *Clock) ReadBounds() state.ClockReading {
@@ -64,10 +64,12 @@ func getMajorityCorrection(corrections []time.Duration) time.Duration {
 	return state.Clamp(0, lower, corrections[len(corrections)/2])
 }
 
-// ContradictsReading reports whether ApplyLeaderReading would move a synchronized clock by over ClockTolerance.
-func (c *Clock) ContradictsReading(reading, uncertainty, receivedAt time.Duration) bool {
+// ContradictsReading reports whether ApplyLeaderReading would move a synchronized clock by more than its own
+// uncertainty and the leader's slew during slewDuration explain.
+func (c *Clock) ContradictsReading(reading, uncertainty, receivedAt, slewDuration time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	lowest := reading - receivedAt
-	return c.offset != 0 && (state.Clamp(c.offset, lowest, lowest+uncertainty)-c.offset).Abs() > state.ClockTolerance
+	_, ownUncertainty := c.splitRoundTrip()
+	lowest, maxCorrection := reading-receivedAt, min(ownUncertainty+slewDuration/slewDivisor, state.ClockTolerance)
+	return c.offset != 0 && (state.Clamp(c.offset, lowest, lowest+uncertainty)-c.offset).Abs() > maxCorrection
 }

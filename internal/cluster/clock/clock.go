@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -160,12 +161,17 @@ func (c *Clock) RecordRoundTrip(roundTrip time.Duration) {
 // ApplyLeaderReading makes the smallest correction that puts the clock in [reading, reading+uncertainty]
 // at the monotonic time receivedAt. A delayed sample has a wide range and therefore changes nothing.
 // Both ends of the range are narrowed by the network's latency, which is taken to be equal in both directions.
-func (c *Clock) ApplyLeaderReading(reading, uncertainty, receivedAt time.Duration) {
+// A correction within ClockTolerance that opposes the leader's slew is omitted: such errors of its clock would add up.
+func (c *Clock) ApplyLeaderReading(reading, uncertainty, receivedAt, slew time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	latency, _ := c.splitRoundTrip()
 	lowest := reading - receivedAt
-	c.offset = state.Clamp(c.offset, lowest+latency, lowest+uncertainty-latency)
+	correction := state.Clamp(c.offset, lowest+latency, lowest+uncertainty-latency) - c.offset
+	opposesSlew := cmp.Compare(correction, 0)*cmp.Compare(slew, 0) < 0
+	if !opposesSlew || correction.Abs() > state.ClockTolerance {
+		c.offset += correction
+	}
 }
 
 // splitRoundTrip returns the part of minRoundTrip that counts as the latency from the leader, and the rest. The caller

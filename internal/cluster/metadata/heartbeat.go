@@ -78,8 +78,9 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	}
 	receivedAt := s.Clock.GetMonotonicTime()
 	uncertainty = max(0, receivedAt-sentAt-response.HoldDuration)
+	slewDuration := receivedAt - sentAt + s.GetState().Settings.EpochLength // One control step slews for a whole epoch.
 	isDisputed := !request.IsClockDisputed && !response.IsOwnReading &&
-		s.Clock.ContradictsReading(response.ClusterReading, uncertainty, receivedAt)
+		s.Clock.ContradictsReading(response.ClusterReading, uncertainty, receivedAt, slewDuration)
 	s.isClockDisputed.Store(isDisputed)
 	if isDisputed {
 		return nil, 0
@@ -87,7 +88,7 @@ func (s *Service) sendHeartbeat(ctx context.Context) (response *heartbeatRespons
 	s.Clock.RecordRoundTrip(uncertainty)
 	// The leader's clock is the reference. With unequal latency, each of its own readings would move it further.
 	if !response.IsOwnReading {
-		s.Clock.ApplyLeaderReading(response.ClusterReading, uncertainty, receivedAt)
+		s.Clock.ApplyLeaderReading(response.ClusterReading, uncertainty, receivedAt, response.Slew)
 		s.Refusals.ConfirmGap(sentAt)
 	}
 	s.contactAt.Store(new(time.Now()))

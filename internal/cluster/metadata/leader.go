@@ -44,6 +44,8 @@ type leader struct {
 	round atomic.Uint64
 	// confirmedTime is the model.Time of the last version plus the later corrections. See confirmTime.
 	confirmedTime atomic.Int64
+	// slew is heartbeatResponse.Slew.
+	slew atomic.Int64
 
 	mutex      sync.Mutex
 	controller *control.Controller
@@ -166,7 +168,9 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	next := l.controller.BuildNextVersion(base, input)
 	if hasStep {
 		l.pingOverdueMembers(ctx, next, input.MonotonicTime)
-		l.confirmedTime.Add(l.Clock.CorrectSkew(l.controller.TakeSkews(), next.Settings.EpochLength).Milliseconds())
+		slew := l.Clock.CorrectSkew(l.controller.TakeSkews(), next.Settings.EpochLength)
+		l.slew.Store(int64(slew))
+		l.confirmedTime.Add(slew.Milliseconds())
 	}
 	proposal := entry{Counters: l.changedCounters, StreamEnds: l.takeStreamEnds(next)}
 	l.changedCounters = counterTable{}
@@ -259,7 +263,7 @@ func (l *leader) buildHeartbeatResponse(
 ) (*heartbeatResponse, error) {
 	_ = l.Clock.ExamineWallGain(clock.PingTimeout) // Restarted members have no time before this response.
 	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
-	response.IsOwnReading = request.Process == l.config.Self.Process
+	response.Slew, response.IsOwnReading = time.Duration(l.slew.Load()), request.Process == l.config.Self.Process
 	if !response.IsOwnReading && l.Clock.WaitForGapCheck(state.LeaderCallTimeout) != nil {
 		if isClosed(l.stopped) {
 			return nil, consensus.ErrNotLeader

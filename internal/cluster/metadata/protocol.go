@@ -79,6 +79,8 @@ type heartbeatResponse struct {
 	HoldDuration   time.Duration
 	// Round increases with each status request.
 	Round uint64 `cbor:",omitempty"`
+	// Slew is the correction toward the members' wall clocks that the leader's last control step has made.
+	Slew time.Duration `cbor:",omitempty"`
 	// IsOwnReading is true in the response to the leader's own heartbeat, so no other process receives it.
 	IsOwnReading bool `cbor:",omitempty"`
 }
