@@ -153,6 +153,7 @@ linters:
           deny: *module
           allow:
             - flowdedup/internal/ingest/usage$
+            - flowdedup/internal/stream$
             - flowdedup/internal/platform
             - flowdedup/internal/otlp
             - flowdedup/internal/cluster

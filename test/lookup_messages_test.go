@@ -29,7 +29,7 @@ func TestExplanationOfAForgottenTraceNamesExpiry(t *testing.T) {
 	})
 }
 
-func TestTraceCommandSaysUntilWhenATraceIsOpen(t *testing.T) {
+func TestCommandsSayThatATraceIsOpen(t *testing.T) {
 	t.Parallel()
 	cluster, id := harness.Start(t, harness.Options{Window: time.Minute}), harness.NewTraceID(1)
 	arrival := cluster.Nodes[0].SendSpans(harness.Span{Trace: id})
@@ -37,8 +37,8 @@ func TestTraceCommandSaysUntilWhenATraceIsOpen(t *testing.T) {
 	assert.Contains(t, runInspection(t, cluster, "explain", id.String()), expected)
 	command := exec.CommandContext(t.Context(), harness.GetBinary(t), "trace", id.String(), "--api", cluster.Nodes[0].API)
 	output, err := command.CombinedOutput()
-	require.Error(t, err)
-	assert.Contains(t, string(output), expected)
+	require.NoError(t, err)
+	assert.Regexp(t, `(?s)0000000000000001.*The trace is open`, string(output))
 }
 
 func TestTagFilterMatchesTextAndRejectsOtherKeys(t *testing.T) {

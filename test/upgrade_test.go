@@ -161,7 +161,8 @@ func (u *upgrade) checkReads(start time.Time) {
 		for _, path := range []string{
 			"buckets", "buckets/{start}/flows?search=GET", "buckets/{start}/flows/{fingerprint}", "buckets/{start}/traces",
 			"buckets/{start}/cardinality", "flows/{fingerprint}", "flows/{fingerprint}/difference", "changes",
-			"traces/{trace_id}", "traces/{trace_id}/explanation", "late", "stats", "status", "config",
+			"traces/{trace_id}", "traces/{trace_id}?recover=true", "traces/{trace_id}/explanation",
+			"late", "stats", "status", "config",
 		} {
 			statusCode, body := node.TryGet(u.t.Context(), "/api/v1/"+placeholders.Replace(path))
 			require.Equal(u.t, http.StatusOK, statusCode, "%s of %s: %s", path, node.ID, body)

@@ -30,7 +30,7 @@ type commandLine struct {
 	Status      statusCommand      `cmd:"" help:"Say whether the promises hold and, if not, what to do."`
 	Buckets     bucketsCommand     `cmd:"" help:"List the retained buckets."`
 	Flows       flowsCommand       `cmd:"" help:"List and search the flows of a bucket."`
-	Trace       traceCommand       `cmd:"" help:"Print a stored trace."`
+	Trace       traceCommand       `cmd:"" help:"Print a trace that is stored or recent."`
 	Explain     explainCommand     `cmd:"" help:"Say what has become of a trace ID."`
 	History     historyCommand     `cmd:"" help:"Show a flow's counts and durations in each bucket."`
 	Changes     changesCommand     `cmd:"" help:"List new, vanished and shifted flows."`

@@ -20,16 +20,49 @@ import (
 type traceCommand struct {
 	apiFlags
 	TraceID     model.TraceID `arg:"" help:"The trace ID, as 32 hex digits or as a traceparent."`
-	WindowStart time.Time     `placeholder:"TIME" help:"The window of a trace ID that was stored more than once."`
+	WindowStart time.Time     `xor:"window" placeholder:"TIME" help:"The window of a trace ID that has several."`
+	Late        bool          `xor:"window" help:"Print the spans that arrived after the trace's window instead."`
 }
 
+// Run writes its notes to standard error, so that the output of --json stays OTLP/JSON.
 func (c *traceCommand) Run(ctx context.Context) error {
 	client := c.newClient()
-	data, err := c.fetchTrace(ctx, client)
+	if c.Late {
+		return c.printLateSpans(ctx, client)
+	}
+	trace, err := c.fetchTrace(ctx, client)
 	if err != nil {
 		return err
 	}
-	defer c.warnOfLateSpans(ctx, client)
+	if err := c.printSpans(trace.Data); err != nil {
+		return err
+	}
+	switch trace.State {
+	case api.OpenTrace:
+		fmt.Fprintf(os.Stderr, "The trace is open. These are the spans that arrived before %s.\n",
+			api.FormatTime(trace.ArrivalsTo))
+		return nil
+	case api.RecoverableTrace:
+		fmt.Fprintln(os.Stderr, "The trace is not stored. It can be read until the lookback ends.")
+	}
+	c.warnOfLateSpans(ctx, client, trace.WindowStart)
+	return nil
+}
+
+func (c *traceCommand) printLateSpans(ctx context.Context, client *api.Client) error {
+	late, err := client.GetLateSpans(ctx, c.TraceID, nil)
+	if err != nil {
+		return err
+	}
+	if err := c.printSpans(late.Data); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "These are the late spans that arrived from %s to %s.\n",
+		api.FormatTime(late.ArrivalsFrom), api.FormatTime(late.ArrivalsTo))
+	return nil
+}
+
+func (c *traceCommand) printSpans(data []byte) error {
 	printer := display.NewPrinter(os.Stdout)
 	if c.JSON {
 		return errors.Join(printer.PrintJSON(json.RawMessage(data)), printer.Flush())
@@ -42,55 +75,42 @@ func (c *traceCommand) Run(ctx context.Context) error {
 	return printer.Flush()
 }
 
-// fetchTrace returns the trace as OTLP/JSON, or an error that says why it is not stored.
-func (c *traceCommand) fetchTrace(ctx context.Context, client *api.Client) ([]byte, error) {
+// fetchTrace returns the trace, or an error that says why it cannot be read.
+func (c *traceCommand) fetchTrace(ctx context.Context, client *api.Client) (*api.Spans, error) {
 	parameters := url.Values{}
 	setTimeParameter(parameters, "window_start", c.WindowStart)
-	data, err := client.GetTrace(ctx, c.TraceID, parameters)
+	trace, err := client.RecoverTrace(ctx, c.TraceID, parameters)
 	var failure *api.Error
 	if !errors.As(err, &failure) || failure.StatusCode != http.StatusNotFound {
-		return data, err
+		return trace, err
 	}
+	// Unlike the read, the explanation waits for the spans of the last seconds.
 	explanation, explainError := client.ExplainTrace(ctx, c.TraceID)
 	if explainError != nil {
 		return nil, errors.Join(err, explainError)
 	}
-	summary := explanation.Summary
+	subject, reason := "trace "+c.TraceID.String(), explanation.Summary
 	for _, window := range explanation.Windows {
-		if c.isStoredSelection(window) { // It was stored while the explanation was read.
-			return client.GetTrace(ctx, c.TraceID, parameters)
-		}
-		if c.WindowStart.Equal(window.WindowStart) {
-			summary = window.Summary
+		if c.WindowStart.IsZero() || c.WindowStart.Equal(window.WindowStart) {
+			return client.RecoverTrace(ctx, c.TraceID, parameters)
 		}
 	}
-	subject := "trace " + c.TraceID.String()
 	if !c.WindowStart.IsZero() {
 		subject += " with --window-start " + api.FormatTime(c.WindowStart)
 	}
-	return nil, fmt.Errorf("cannot print %s. %s", subject, summary)
+	return nil, fmt.Errorf("cannot print %s. %s", subject, reason)
 }
 
-// isStoredSelection reports whether window is stored, and --window-start allows it.
-func (c *traceCommand) isStoredSelection(window api.TraceWindow) bool {
-	isStored := window.Status == api.TraceRepresentative || window.Status == api.TraceLinked
-	return isStored && (c.WindowStart.IsZero() || c.WindowStart.Equal(window.WindowStart))
-}
-
-// warnOfLateSpans writes to standard error, so that the output of --json stays OTLP/JSON.
-func (c *traceCommand) warnOfLateSpans(ctx context.Context, client *api.Client) {
+func (c *traceCommand) warnOfLateSpans(ctx context.Context, client *api.Client, windowStart time.Time) {
 	explanation, err := client.ExplainTrace(ctx, c.TraceID)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "Warning: cannot check the trace for late spans:", display.EscapeText(err.Error()))
 		return
 	}
 	for _, window := range explanation.Windows {
-		if c.isStoredSelection(window) {
-			if window.HasLateSpans {
-				fmt.Fprintln(os.Stderr, "Warning: spans of this trace arrived after its window and are not stored. "+
-					"`flowdedup late` counts them and their errors by service.")
-			}
-			return
+		if window.HasLateSpans && window.WindowStart.Equal(windowStart) {
+			fmt.Fprintln(os.Stderr, "Warning: spans of this trace arrived after its window and are not stored. "+
+				"--late prints the recent ones, and `flowdedup late` counts them and their errors by service.")
 		}
 	}
 }

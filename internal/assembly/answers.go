@@ -79,6 +79,13 @@ func (w *answerWriter) writeLength(length int) {
 	w.writeBytes(binary.LittleEndian.AppendUint32(make([]byte, 0, lengthSize), uint32(length)))
 }
 
+// writeWindow writes the start of a window and a result of appendWindow.
+func (w *answerWriter) writeWindow(start model.Time, payload []byte) {
+	w.writeTime(start)
+	w.writeLength(len(payload))
+	w.writeBytes(payload)
+}
+
 func (w *answerWriter) writeValue(value any) { w.writeBytes(codec.Encode(value)) }
 
 // decodeValue is the inverse of writeValue.
@@ -123,14 +130,19 @@ func decodeWindow(settings *model.Settings, start model.Time, payload []byte) Wi
 	window.DurationBand = int(countAndFlags >> durationBandShift)
 	window.Positions = make([]model.Position, min(checkpoint.ConsumeUvarint(&payload), uint64(len(payload))))
 	for index := range window.Positions {
-		window.Positions[index] = model.Position{
-			Epoch:   firstEpoch + model.Epoch(checkpoint.ConsumeUvarint(&payload)),
-			Stream:  model.StreamID(checkpoint.ConsumeUvarint(&payload)),
-			Ordinal: uint32(checkpoint.ConsumeUvarint(&payload)),
-		}
+		window.Positions[index] = consumePosition(&payload, firstEpoch)
 	}
 	window.LinkTargets, _ = decodeTraceIDs(payload, nil)
 	return window
+}
+
+// consumePosition removes a position, whose epoch is relative to firstEpoch, from the start of data.
+func consumePosition(data *[]byte, firstEpoch model.Epoch) model.Position {
+	return model.Position{
+		Epoch:   firstEpoch + model.Epoch(checkpoint.ConsumeUvarint(data)),
+		Stream:  model.StreamID(checkpoint.ConsumeUvarint(data)),
+		Ordinal: uint32(checkpoint.ConsumeUvarint(data)),
+	}
 }
 
 // decodeWindows is the inverse of writeWindows.

@@ -74,8 +74,8 @@ func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testClus
 			nodes:   map[model.NodeID]testNode{},
 			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
 			state: &state.State{
-				FormatVersion: model.LatestFormatVersion,
-				ClusterID:     7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
+				FormatVersion: model.LatestFormatVersion, Version6From: h.version6From,
+				ClusterID: 7, Settings: h.settings, Identity: h.identity, Frontier: h.settings.GetEpoch(h.settings.Origin) - 1,
 				Members:     map[model.NodeID]*state.Member{"a": {Address: "a:1"}, "b": {Address: "b:1"}, "c": {Address: "c:1"}},
 				Checkpoints: make([]state.CheckpointCopies, h.settings.PartitionCount),
 				Streams:     map[model.StreamID]*state.Stream{1: {ID: 1}},
@@ -366,6 +366,8 @@ func (c *testCluster) checkLookups(timeRange model.TimeRange, pageSize int) {
 	c.checkIncomingLinks(timeRange, pageSize)
 	c.checkNearestStarts(timeRange)
 	c.checkLateTraces(timeRange)
+	c.checkLocations(timeRange)
+	c.checkLateSpans(timeRange)
 }
 
 // checkLateTraces covers the windows that opened in starts and whose first late span must have arrived.

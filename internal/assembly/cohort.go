@@ -99,19 +99,6 @@ func (c *cohort) addRun(source *retainedEpoch, address runAddress, freeAddresses
 	return freeAddresses
 }
 
-// countSpans returns the number of spans in the window of id that opened startOffset milliseconds
-// after the start of the cohort's epoch.
-func (c *cohort) countSpans(id model.TraceID, startOffset int) (spanCount int) {
-	for _, part := range c.parts {
-		for _, address := range part.addresses {
-			if run := part.source.getRun(address); *run.GetTraceID() == id && run.GetArrivalOffset() == startOffset {
-				spanCount += run.GetSpanCount()
-			}
-		}
-	}
-	return spanCount
-}
-
 func (c *cohort) getMemorySize() int {
 	size := cap(c.parts) * int(unsafe.Sizeof(cohortPart{}))
 	if c.retained != nil {

@@ -66,6 +66,8 @@ type epochInput struct {
 	slices []stream.Slice
 	// streams is nil before format version 5, where a repeated block counts in each of its streams.
 	streams map[model.StreamID]*state.Stream
+	// omitsLatePositions is true before GetLatePositionsFrom.
+	omitsLatePositions bool
 }
 
 func newEngine(config engineConfig) *engine {
@@ -111,6 +113,8 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	output, inWindowCount, classifiedFrom := &intervalOutput{}, 0, e.getClassifiedFrom()
 	runs := work.sortRuns(input.slices, layout, e.hashSeed)
 	markRepeatedRuns(input, runs)
+	lateRuns := lateRecorder{records: &e.records}
+	defer lateRuns.flushRecord()
 	for index := range runs {
 		e.traces.prefetchSlots(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
 		entry := &runs[index]
@@ -126,11 +130,15 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 			// This happens only after the loss of a checkpoint. The span at start may have been late itself.
 			lateness = max(lateness, 0)
 		}
-		if lateness < 0 && start >= e.records.sealedTo {
+		switch isLate := lateness >= 0; {
+		case !isLate && start >= e.records.sealedTo:
 			e.assignCohort(entry, run.GetSpanCount(), start)
 			inWindowCount++
-		} else if lateness >= 0 && arrival >= e.records.sealedTo {
+		case !isLate || arrival < e.records.sealedTo: // The checkpoint has the run.
+		case input.omitsLatePositions:
 			e.records.addLateArrival(model.TraceKey{ID: *run.GetTraceID(), Start: start}, arrival)
+		default:
+			lateRuns.addRun(run, source.Stream, start, arrival)
 		}
 		if arrival < e.reportedTo || entry.kind != summary.Spans || entry.isRepeated {
 			continue

@@ -49,11 +49,7 @@ func (e *engine) writeWindows(w *answerWriter, id model.TraceID) error {
 		if !w.timeRange.Contains(active.first) {
 			continue
 		}
-		err := e.visitWindow(w.blocks, id, active.first, func(payload []byte) {
-			w.writeTime(active.first)
-			w.writeLength(len(payload))
-			w.writeBytes(payload)
-		})
+		err := e.visitWindow(w.blocks, id, active.first, func(payload []byte) { w.writeWindow(active.first, payload) })
 		if err != nil {
 			return err
 		}
@@ -169,7 +165,7 @@ func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 			described.Fingerprint, described.IsComplete = window.Fingerprint, window.IsComplete
 		}
 		if described.IsOpen {
-			described.SpanCount = e.countOpenSpans(id, active.first)
+			_, described.SpanCount = e.locateOpenSpans(id, active.first)
 		} else if err := e.visitWindow(nil, id, active.first, describeClosed); err != nil {
 			return TraceState{}, err
 		}
@@ -179,10 +175,4 @@ func (e *engine) explainTrace(id model.TraceID) (TraceState, error) {
 		}
 	}
 	return state, nil
-}
-
-// countOpenSpans returns the number of spans in the open window of id that opened at start.
-func (e *engine) countOpenSpans(id model.TraceID, start model.Time) int {
-	epoch := e.settings.GetEpoch(start)
-	return e.cohorts[epoch-e.cohorts[0].epoch].countSpans(id, int(start-e.settings.GetEpochStart(epoch)))
 }

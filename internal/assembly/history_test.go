@@ -38,6 +38,8 @@ type history struct {
 	deliveries []delivery
 	indexes    map[model.Epoch]map[model.Partition][]stream.Slice
 	services   map[summary.Service]bool
+	// version6From is zero unless the cluster is upgraded during the history.
+	version6From model.Time
 }
 
 func newTestSettings() model.Settings {
@@ -96,6 +98,9 @@ func generateHistory(seed uint64) *history {
 		}
 	}
 	h.buildIndexes()
+	if seed%2 == 1 {
+		h.version6From = ((h.settings.Origin + h.getEnd()) / 2).Truncate(h.settings.EpochLength)
+	}
 	return h
 }
 
@@ -226,13 +231,15 @@ type expectation struct {
 	// lateTraces holds the trace ID and the start of the interval of each late span.
 	lateTraces map[model.TraceKey]bool
 	// hasLateSpans is indexed by window.
-	hasLateSpans map[model.TraceKey]bool
+	hasLateSpans   map[model.TraceKey]bool
+	lateDeliveries map[model.TraceID][]delivery
 }
 
 func (h *history) computeExpectation() *expectation {
 	expected := &expectation{
 		totals: totals{}, windows: map[model.TraceID][]Window{}, hasLateSpans: map[model.TraceKey]bool{},
 		incomingLinks: map[model.TraceID][]IncomingLink{}, lateTraces: map[model.TraceKey]bool{},
+		lateDeliveries: map[model.TraceID][]delivery{},
 	}
 	var traces []*[]delivery
 	latestTraces, lastArrivals := map[model.TraceID]*[]delivery{}, map[model.TraceID]model.Time{}
@@ -256,6 +263,7 @@ func (h *history) computeExpectation() *expectation {
 			for _, span := range d.spans {
 				report.Late[0].ErrorCount += uint64(convertToInt(span.HasError))
 			}
+			expected.lateDeliveries[d.id] = append(expected.lateDeliveries[d.id], d)
 			expected.hasLateSpans[model.TraceKey{ID: d.id, Start: (*trace)[0].arrival}] = true
 			expected.lateTraces[model.TraceKey{ID: d.id, Start: report.Range.From}] = true
 		}

@@ -1,22 +1,17 @@
 package assembly
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/platform/model"
 )
 
-// lateArrivalSize estimates the memory of an entry of openSegment.lateArrivals.
-const lateArrivalSize = 48
-
 // openSegment collects the records of one checkpoint interval until all of its windows have closed.
 type openSegment struct {
 	checkpoint.Builder
 	interval model.TimeRange
-	// lateArrivals holds the last late arrival in interval of each window.
+	// lateArrivals holds the last late arrival in interval of each window, in format version 5 only.
 	lateArrivals map[model.TraceKey]model.Time
 }
 
@@ -42,14 +37,6 @@ func (r *recorder) getSegment(time model.Time) *openSegment {
 	return r.segments[index]
 }
 
-func (r *recorder) addLateArrival(window model.TraceKey, arrival model.Time) {
-	segment := r.getSegment(arrival)
-	if segment.lateArrivals == nil {
-		segment.lateArrivals = map[model.TraceKey]model.Time{}
-	}
-	segment.lateArrivals[window] = arrival
-}
-
 // sealSegments passes the checkpoint intervals that end at or before closedTo to the store.
 func (r *recorder) sealSegments(closedTo model.Time) {
 	end := r.settings.GetCheckpointInterval(closedTo).From
@@ -67,24 +54,6 @@ func (r *recorder) sealSegments(closedTo model.Time) {
 		sealUntil(segment.interval.To, &segment.Builder)
 	}
 	sealUntil(end, new(checkpoint.Builder))
-}
-
-func (s *openSegment) recordLateArrivals() {
-	type lateArrival struct {
-		window model.TraceKey
-		time   model.Time
-	}
-	arrivals := make([]lateArrival, 0, len(s.lateArrivals))
-	for window, time := range s.lateArrivals {
-		arrivals = append(arrivals, lateArrival{window, time})
-	}
-	slices.SortFunc(arrivals, func(a, b lateArrival) int { return cmp.Compare(a.time, b.time) })
-	var payload []byte
-	for index := range arrivals {
-		late := &arrivals[index]
-		payload = binary.AppendUvarint(payload[:0], uint64(late.time-late.window.Start))
-		s.AddRecord(checkpoint.LateArrivals, late.time, &late.window.ID, payload)
-	}
 }
 
 // scanRecords is checkpoint.Store.ScanRecords for the sealed and the open segments.

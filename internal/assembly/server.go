@@ -40,6 +40,8 @@ func (s *Service) registerHandlers() {
 	handleLookups(s, sampleMethod, targetQuery.getPartition, checkArrivals, (*engine).writeLinkSample)
 	handleLookups(s, occurrencesMethod, occurrenceQuery.getPartition, checkStarts, (*engine).writeOccurrences)
 	handleLookups(s, lateMethod, lateQuery.getPartition, checkStarts, (*engine).writeLateFlag)
+	handleLookups(s, lateRecordsMethod, lateRecordQuery.getPartition, checkArrivals, (*engine).writeLateRecords)
+	handleLookups(s, locateMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeLocations)
 	handleLookups(s, explainMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeTraceState)
 }
 

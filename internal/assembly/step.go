@@ -117,6 +117,7 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 		if s.state.Settings.GetEpochStart(epoch) >= s.state.Version5From {
 			input.streams = s.state.Streams
 		}
+		input.omitsLatePositions = s.state.Settings.GetEpochStart(epoch) < GetLatePositionsFrom(s.state)
 		p.engine.processEpoch(input, work)
 	}
 	result := stepResult{progress: progress{nextEpoch: p.engine.nextEpoch}}

@@ -71,6 +71,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	if err := p.startStreams(); err != nil {
 		return err
 	}
+	clients.Streams = p.streams
+	n.queries.SetClients(clients)
 	if err := n.deleteScratchFiles(); err != nil {
 		return err
 	}

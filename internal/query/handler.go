@@ -36,6 +36,7 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/ui"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/stream"
 )
 
 const (
@@ -66,6 +67,13 @@ type Clients struct {
 	Registry *registry.Client
 	Assembly *assembly.Client
 	Usage    *usage.Meter
+	// Streams is nil until the node has opened its logs.
+	Streams StreamReader
+}
+
+// StreamReader is the part of stream.Service that the reads use.
+type StreamReader interface {
+	FetchForClient(ctx context.Context, location stream.TraceLocation, maxSize int) (stream.FetchedTrace, error)
 }
 
 // Handler serves the API and the web page. Requests with method GET only read.

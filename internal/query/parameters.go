@@ -107,11 +107,16 @@ func (p *Parameters) GetTime(name string, fallback model.Time) model.Time {
 
 // GetBucketRange returns the buckets that overlap the range from prefix+"from" to prefix+"to".
 func (p *Parameters) GetBucketRange(prefix string, fallback model.TimeRange, settings model.Settings) model.TimeRange {
+	return AlignToBuckets(p.GetTimeRange(prefix, fallback), settings)
+}
+
+// GetTimeRange returns the range from prefix+"from" to prefix+"to".
+func (p *Parameters) GetTimeRange(prefix string, fallback model.TimeRange) model.TimeRange {
 	times := model.TimeRange{From: p.GetTime(prefix+"from", fallback.From), To: p.GetTime(prefix+"to", fallback.To)}
 	if times.From > times.To {
 		p.RejectRequest("%sfrom %s is after %sto %s", prefix, times.From, prefix, times.To)
 	}
-	return AlignToBuckets(times, settings)
+	return times
 }
 
 // AlignToBuckets extends times to whole buckets.

@@ -47,9 +47,24 @@ func ReleaseTraces(traces []FetchedTrace) {
 // A read of several fragments returns ErrTooLarge if they exceed maxSize bytes, or if one holder's fragments exceed
 // their share of maxSize. Its memory is bounded by the larger of twice maxSize and one fragment.
 func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, maxSize int) ([]FetchedTrace, error) {
+	return s.fetchFragments(ctx, locations, &fragmentRead{maxSize: maxSize})
+}
+
+// FetchForClient is FetchTraces for a read that a client waits for. The holders do not wait for the calls of shards to
+// share it with, and maxSize applies to a single fragment too.
+func (s *Service) FetchForClient(ctx context.Context, location TraceLocation, maxSize int) (FetchedTrace, error) {
+	traces, err := s.fetchFragments(ctx, []TraceLocation{location}, &fragmentRead{maxSize: maxSize, isForClient: true})
+	if err != nil {
+		return FetchedTrace{}, err
+	}
+	return traces[0], nil
+}
+
+func (s *Service) fetchFragments(
+	ctx context.Context, locations []TraceLocation, read *fragmentRead,
+) ([]FetchedTrace, error) {
 	traces := make([]FetchedTrace, len(locations))
-	read := &fragmentRead{transport: s.config.Transport, pending: map[model.StreamID][]pendingFragment{}}
-	read.maxSize = maxSize
+	read.transport, read.pending = s.config.Transport, map[model.StreamID][]pendingFragment{}
 	var lastStreamID model.StreamID
 	for traceIndex, location := range locations {
 		trace := &traces[traceIndex]
@@ -87,6 +102,7 @@ type fragmentRead struct {
 	pending       map[model.StreamID][]pendingFragment
 	maxSize       int
 	fragmentCount int
+	isForClient   bool
 	isTooLarge    atomic.Bool
 
 	mutex   sync.Mutex
@@ -95,7 +111,7 @@ type fragmentRead struct {
 
 // getSizeShare returns the size limit for fragmentCount fragments from streamCount streams.
 func (r *fragmentRead) getSizeShare(streamCount, fragmentCount int) int {
-	if r.fragmentCount == 1 {
+	if r.fragmentCount == 1 && !r.isForClient {
 		return math.MaxInt
 	}
 	return max(r.maxSize*fragmentCount/r.fragmentCount, r.maxSize*streamCount/len(r.pending))
@@ -153,7 +169,7 @@ func (r *fragmentRead) readFragments(
 	for index := range fragments {
 		keys = appendFragmentKey(keys, &fragments[index].key)
 	}
-	request := &extractRequest{MaxSize: max(*remainingSize, 1)}
+	request := &extractRequest{MaxSize: max(*remainingSize, 1), IsForClient: r.isForClient}
 	request.Parts = [][]byte{keys}
 	response, err := extractMethod.Call(ctx, r.transport, peer, request)
 	if err != nil {

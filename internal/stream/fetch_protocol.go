@@ -23,6 +23,8 @@ type extractRequest struct {
 	transport.Attachment
 	// MaxSize is the size limit of the response's attachment, in bytes.
 	MaxSize int
+	// IsForClient omits the wait for other calls. It requires format version 6.
+	IsForClient bool `cbor:",omitempty"`
 }
 
 // extractResponse has the fragments that the holder can provide as its attachment, in any order and each after a

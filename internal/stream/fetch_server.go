@@ -70,7 +70,7 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 	call := &extractCall{
 		keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, deadline: time.Now().Add(maxExtractionTime),
 	}
-	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords {
+	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords && !request.IsForClient {
 		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
 	}
 	var workers sync.WaitGroup

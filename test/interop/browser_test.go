@@ -68,6 +68,15 @@ func TestWebPage(t *testing.T) {
 		options := harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Minute}
 		runScript(t, harness.Start(t, options), "late.js")
 	})
+	t.Run("recovery", func(t *testing.T) {
+		t.Parallel()
+		options := harness.Options{Window: 10 * time.Second, Bucket: time.Hour, Lookback: 5 * time.Minute}
+		cluster := harness.Start(t, options)
+		if time.Since(cluster.GetBucketStart(time.Now())) > cluster.Bucket-time.Minute {
+			cluster.WaitForNextBucket()
+		}
+		runScript(t, cluster, "recovery.js")
+	})
 	t.Run("further windows", func(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{}), "windows.js")

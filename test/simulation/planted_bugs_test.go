@@ -64,9 +64,9 @@ func listPlantedBugs() []plantedBug {
 		{
 			name: "a checkpoint without a late span's update",
 			change: replaceText(
-				"internal/assembly/recorder.go",
-				"segment.lateArrivals[window] = arrival",
-				"_ = window",
+				"internal/assembly/late_spans.go",
+				"r.spanCount += run.GetSpanCount()",
+				"r.spanCount = 0",
 			),
 			expectedFailure: "violations of (P1|P5|counts)",
 		},

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -107,6 +108,38 @@ func (c *Client) GetTrace(ctx context.Context, id model.TraceID, parameters url.
 	}
 	defer body.Close()
 	return io.ReadAll(body)
+}
+
+// RecoverTrace returns a stored, recoverable or open trace.
+func (c *Client) RecoverTrace(ctx context.Context, id model.TraceID, parameters url.Values) (*Spans, error) {
+	recovering := url.Values{"recover": {"true"}}
+	maps.Copy(recovering, parameters)
+	return c.getSpans(ctx, "traces/"+id.String(), recovering)
+}
+
+// GetLateSpans returns the recoverable late spans of a trace ID.
+func (c *Client) GetLateSpans(ctx context.Context, id model.TraceID, parameters url.Values) (*Spans, error) {
+	return c.getSpans(ctx, "traces/"+id.String()+"/late", parameters)
+}
+
+func (c *Client) getSpans(ctx context.Context, path string, parameters url.Values) (*Spans, error) {
+	response, err := c.fetchResponse(ctx, http.MethodGet, path, parameters, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, fmt.Errorf("the response of %s is incomplete: %w", path, err)
+	}
+	getTime := func(header string) time.Time {
+		value, _ := time.Parse(time.RFC3339, response.Header.Get(header)) // An absent header gives the zero time.
+		return value
+	}
+	return &Spans{
+		Data: data, State: TraceState(response.Header.Get(TraceStateHeader)), WindowStart: getTime(WindowStartHeader),
+		ArrivalsFrom: getTime(ArrivalsFromHeader), ArrivalsTo: getTime(ArrivalsToHeader),
+	}, nil
 }
 
 // GetLateReport returns the late spans of the buckets that parameters select.
@@ -212,6 +245,17 @@ func decodeBody[Response any](body io.ReadCloser, err error) (*Response, error) 
 func (c *Client) sendRequest(
 	ctx context.Context, method, path string, parameters url.Values, message any,
 ) (io.ReadCloser, error) {
+	response, err := c.fetchResponse(ctx, method, path, parameters, message)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// fetchResponse is sendRequest for a caller that needs the headers too.
+func (c *Client) fetchResponse(
+	ctx context.Context, method, path string, parameters url.Values, message any,
+) (*http.Response, error) {
 	var body bytes.Buffer
 	if message != nil {
 		if err := json.NewEncoder(&body).Encode(message); err != nil {
@@ -227,7 +271,7 @@ func (c *Client) sendRequest(
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	failure := &Error{StatusCode: response.StatusCode}

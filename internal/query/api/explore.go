@@ -104,6 +104,36 @@ type SpanDifference struct {
 	PreviousDurationSeconds *float64 `json:"previous_duration_seconds"`
 }
 
+// TraceState says from where a trace was read.
+type TraceState string
+
+// The values of TraceState.
+const (
+	OpenTrace        TraceState = "open"        // from the logs, with the spans that have arrived so far
+	RecoverableTrace TraceState = "recoverable" // from the logs, whole
+	StoredTrace      TraceState = "stored"
+)
+
+// TraceStateKey is the process tag with the TraceState of a trace on the Jaeger routes, unless it is stored.
+const TraceStateKey = "flowdedup.trace_state"
+
+// The headers of the responses of GET /api/v1/traces/{trace_id} and its route "late".
+const (
+	TraceStateHeader  = "Flowdedup-Trace-State"
+	WindowStartHeader = "Flowdedup-Window-Start"
+	// The response has the spans that arrived in this half-open range. An open trace has only its end.
+	ArrivalsFromHeader = "Flowdedup-Arrivals-From"
+	ArrivalsToHeader   = "Flowdedup-Arrivals-To"
+)
+
+// Spans is a response with spans of one trace ID. A field whose header is absent is zero.
+type Spans struct {
+	// Data is OTLP/JSON.
+	Data                                  []byte
+	State                                 TraceState
+	WindowStart, ArrivalsFrom, ArrivalsTo time.Time
+}
+
 // TraceStatus is what has become of one window of a trace ID.
 type TraceStatus string
 
@@ -130,6 +160,7 @@ type Explanation struct {
 // TraceWindow explains one window of a trace ID.
 type TraceWindow struct {
 	WindowStart time.Time   `json:"window_start"`
+	WindowEnd   time.Time   `json:"window_end"`
 	Status      TraceStatus `json:"status"`
 	Summary     string      `json:"summary"`
 	// Fingerprint is the trace's own flow. It is absent while the window is open, and for a linked

@@ -153,12 +153,16 @@ paths:
   /api/v1/traces/{trace_id}:
     get:
       operationId: getTrace
-      summary: Get a stored trace, representative or linked.
+      summary: Get a stored trace, or recover a recent one.
       parameters:
         - $ref: "#/components/parameters/trace_id"
+        - name: recover
+          in: query
+          description: If no selected window is stored, read an open one, or one that closed within the lookback.
+          schema: {type: boolean, default: false}
         - name: window_start
           in: query
-          description: Selects a window of an ID that is stored more than once. The default is the earliest.
+          description: Selects one of several windows of an ID. The default is the earliest.
           schema: {$ref: "#/components/schemas/Time"}
         - name: fingerprint
           in: query
@@ -170,7 +174,32 @@ paths:
           schema: {$ref: "#/components/schemas/Time"}
       responses:
         "200":
-          description: The trace. The header Flowdedup-Window-Start names its window.
+          description: The spans of one window, without late spans.
+          headers:
+            Flowdedup-Trace-State:
+              description: An open trace can still grow. A recoverable one is whole, and not stored.
+              required: true
+              schema: {type: string, enum: [open, recoverable, stored]}
+            Flowdedup-Window-Start: {required: true, schema: {$ref: "#/components/schemas/Time"}}
+            Flowdedup-Arrivals-To:
+              description: An open trace has the spans that arrived before this time, at most 5 s before the request.
+              schema: {$ref: "#/components/schemas/Time"}
+          content: {application/json: {schema: {$ref: "#/components/schemas/TracesData"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/traces/{trace_id}/late:
+    get:
+      operationId: getLateSpans
+      summary: Get the recoverable late spans of a trace ID.
+      parameters:
+        - $ref: "#/components/parameters/trace_id"
+        - {name: from, in: query, description: The earliest arrival., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: The end of the arrivals., schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200":
+          description: Each late span that arrived in the half-open range of the headers, once. There may be none.
+          headers:
+            Flowdedup-Arrivals-From: {required: true, schema: {$ref: "#/components/schemas/Time"}}
+            Flowdedup-Arrivals-To: {required: true, schema: {$ref: "#/components/schemas/Time"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/TracesData"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/traces/{trace_id}/explanation:
@@ -629,9 +658,10 @@ components:
         windows: {type: array, items: {$ref: "#/components/schemas/TraceWindow"}}
     TraceWindow:
       type: object
-      required: [window_start, status, summary, has_late_spans, records]
+      required: [window_start, window_end, status, summary, has_late_spans, records]
       properties:
         window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
         status: {type: string, enum: [unknown, open, pending, representative, linked, repeat]}
         summary: {type: string}
         fingerprint: {$ref: "#/components/schemas/ID"}

@@ -339,7 +339,8 @@ func (s *traceSearch) writeMatch(ctx context.Context, member registry.Member, tr
 	if err := s.output.BeginElement(); err != nil {
 		return err
 	}
-	if err := s.writeJaegerTrace(ctx, s.output, member, trace); err != nil {
+	stored := &records.Trace{State: api.StoredTrace, Member: member, Spans: trace}
+	if err := s.writeJaegerTrace(ctx, s.output, stored); err != nil {
 		return err
 	}
 	s.isWritten[member.Trace] = true

@@ -27,24 +27,22 @@ func (r *reader) streamJaegerTrace(ctx context.Context, output *query.ResponseSt
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
-	member, trace, err := r.ReadTrace(ctx, id, searched, model.TimeRange{To: query.MaxTime})
+	trace, err := r.ReadTrace(ctx, id, true, searched, model.TimeRange{To: query.MaxTime})
 	if err != nil {
 		return err
 	}
 	output.AppendText(`{"data":[`)
-	err = r.writeJaegerTrace(ctx, output, member, trace)
+	err = r.writeJaegerTrace(ctx, output, trace)
 	output.AppendText(`],"total":1}`)
 	return err
 }
 
 // writeJaegerTrace writes a Trace. Its processes follow all its spans and can be as large, so the trace is
 // read again for them.
-func (r *reader) writeJaegerTrace(
-	ctx context.Context, output *query.ResponseStream, member registry.Member, trace otlp.StoredTrace,
-) error {
+func (r *reader) writeJaegerTrace(ctx context.Context, output *query.ResponseStream, trace *records.Trace) error {
 	rewriterSize := 0
 	defer func() { r.FreeMemory(rewriterSize) }()
-	rewriter, err := NewIDRewriter(trace, records.MaxPartSize, func(size int) error {
+	rewriter, err := NewIDRewriter(trace.Spans, records.MaxPartSize, func(size int) error {
 		r.Gate.YieldToRequests()
 		rewriterSize += size
 		return r.RetainMemory(ctx, size)
@@ -52,13 +50,13 @@ func (r *reader) writeJaegerTrace(
 	if err != nil {
 		return err
 	}
-	output.AppendText(`{"traceID":"` + member.Trace.ID.String() + `","spans":[`)
+	output.AppendText(`{"traceID":"` + trace.Member.Trace.ID.String() + `","spans":[`)
 	var writeError error
 	encoder := Encoder{
-		Rewriter: rewriter, ProcessTags: listRecordTags(member.Record), Flush: output.NewFlusher(&writeError),
+		Rewriter: rewriter, ProcessTags: listProcessTags(trace), Flush: output.NewFlusher(&writeError),
 	}
 	writeParts := func(appendPart func(output, part []byte) []byte) error {
-		return trace.VisitParts(records.MaxPartSize, func(part []byte) error {
+		return trace.Spans.VisitParts(records.MaxPartSize, func(part []byte) error {
 			output.Buffer = appendPart(output.Buffer, part)
 			return writeError
 		})
@@ -71,7 +69,18 @@ func (r *reader) writeJaegerTrace(
 	return writeParts(encoder.AppendProcesses)
 }
 
-// listRecordTags returns the process tags by which a user finds record, which stores the trace.
+// listProcessTags returns the tags of the record of trace, if it has one, and its state unless it is stored.
+func listProcessTags(trace *records.Trace) (tags []otlp.Tag) {
+	if trace.State != api.OpenTrace {
+		tags = listRecordTags(trace.Member.Record)
+	}
+	if trace.State != api.StoredTrace {
+		tags = append(tags, otlp.Tag{Key: api.TraceStateKey, Value: string(trace.State)})
+	}
+	return tags
+}
+
+// listRecordTags returns the process tags by which a user finds record.
 func listRecordTags(record registry.RecordKey) []otlp.Tag {
 	return []otlp.Tag{
 		{Key: api.FingerprintKey, Value: record.Fingerprint.String()}, {Key: api.BucketKey, Value: record.Bucket.String()},

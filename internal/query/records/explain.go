@@ -132,7 +132,8 @@ func (r *Reader) explainWindow(
 ) (api.TraceWindow, error) {
 	settings := r.State.Settings
 	window := api.TraceWindow{
-		WindowStart: trace.Start.UTC(), Fingerprint: evidence.assembled.Fingerprint,
+		WindowStart: trace.Start.UTC(), WindowEnd: trace.Start.Add(settings.Window).UTC(),
+		Fingerprint:        evidence.assembled.Fingerprint,
 		HasLateSpans:       evidence.assembled.LastArrival >= trace.Start.Add(settings.Window),
 		MayHaveMoreRecords: len(evidence.groups) >= maxExplainedRecordCount,
 	}

@@ -3,7 +3,8 @@
 //
 // A read first takes a StoreSummary of all shards, which says which buckets are sealed and retained. It then scans the
 // records of a bucket page by page (selection.go), and writes each with its link group (record_group.go). Finally it
-// confirms that none of those buckets has expired meanwhile. A trace is looked up by ID on all shards (trace.go).
+// confirms that none of those buckets has expired meanwhile. A trace is looked up by ID on all shards, and then by
+// package recovery (trace_lookup.go).
 package records
 
 import "flowdedup/internal/query"
@@ -34,5 +35,6 @@ func RegisterRoutes(handler *query.Handler) {
 	router.HandleStream("GET /api/v1/buckets/{start}/traces", (*Reader).streamDump)
 	router.HandleStream("GET /api/v1/buckets/{start}/flows/{fingerprint}", (*Reader).streamOneFlow)
 	router.HandleJSON("GET /api/v1/flows/{fingerprint}", (*Reader).getFlowHistory)
+	router.HandleStream("GET /api/v1/traces/{trace_id}/late", (*Reader).streamLateSpans)
 	router.HandleJSON("GET /api/v1/traces/{trace_id}/explanation", (*Reader).getExplanation)
 }

@@ -11,6 +11,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/recovery"
 	"flowdedup/internal/store/registry"
 )
 
@@ -31,18 +32,46 @@ func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) 
 	if starts.From != 0 {
 		starts.To = starts.From + 1
 	}
+	recovers := r.Parameters.GetFlag("recover")
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
-	member, trace, err := r.ReadTrace(ctx, id, starts)
+	trace, err := r.ReadTrace(ctx, id, recovers, starts)
 	if err != nil {
 		return err
 	}
-	output.SetHeader("Flowdedup-Window-Start", member.Trace.Start.String())
+	output.SetHeader(api.WindowStartHeader, trace.Member.Trace.Start.String())
+	output.SetHeader(api.TraceStateHeader, string(trace.State))
+	if trace.State == api.OpenTrace {
+		output.SetHeader(api.ArrivalsToHeader, trace.ReadTo.String())
+	}
+	return writeTracesData(ctx, output, trace.Spans)
+}
+
+func (r *Reader) streamLateSpans(ctx context.Context, output *query.ResponseStream) error {
+	var id model.TraceID
+	r.Parameters.ReadValue("trace_id", &id)
+	arrivals := r.Parameters.GetTimeRange("", model.TimeRange{To: query.MaxTime})
+	if r.Parameters.Err != nil {
+		return r.Parameters.Err
+	}
+	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, id, arrivals)
+	if err != nil {
+		return err
+	}
+	output.SetHeader(api.ArrivalsFromHeader, covered.From.String())
+	output.SetHeader(api.ArrivalsToHeader, covered.To.String())
+	return writeTracesData(ctx, output, spans)
+}
+
+// writeTracesData writes a whole response. trace may be the zero value.
+func writeTracesData(ctx context.Context, output *query.ResponseStream, trace otlp.StoredTrace) error {
 	output.AppendText(`{"resourceSpans":[`)
-	err = writeResourceSpans(ctx, output, trace)
-	output.AppendText("]}")
-	return err
+	defer output.AppendText("]}")
+	if trace.Data == nil && trace.ReadAt == nil {
+		return nil
+	}
+	return writeResourceSpans(ctx, output, trace)
 }
 
 // findMemberStart returns the start of the window that id means in the trace_ids of the record that the parameters
@@ -117,54 +146,6 @@ func HasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, er
 		return true, nil
 	}
 	return false, err
-}
-
-// ReadTrace returns the earliest stored window of id that opened in the first of startRanges that has one.
-// Windows are separate traces, so they are never merged. As in the export, member names the trace's own record, or
-// else the group that it joined first.
-func (r *Reader) ReadTrace(
-	ctx context.Context, id model.TraceID, startRanges ...model.TimeRange,
-) (member registry.Member, trace otlp.StoredTrace, err error) {
-	memberships, err := r.FindTrace(ctx, id)
-	if err != nil {
-		return member, trace, err
-	}
-	slices.SortStableFunc(memberships, compareMemberships)
-	for _, starts := range startRanges {
-		for _, membership := range memberships {
-			if starts.Contains(membership.Member.Trace.Start) {
-				trace, err = r.openTrace(ctx, membership.Member)
-				return membership.Member, trace, err
-			}
-		}
-	}
-	return member, trace, query.NewError(http.StatusNotFound, "trace %s is not stored; `flowdedup explain` says why", id)
-}
-
-func compareMemberships(left, right registry.Membership) int {
-	getRank := func(membership registry.Membership) model.Time {
-		if membership.IsRepresentative {
-			return 0
-		}
-		return membership.StoredAt
-	}
-	return cmp.Or(cmp.Compare(left.Member.Trace.Start, right.Member.Trace.Start),
-		cmp.Compare(getRank(left), getRank(right)))
-}
-
-// openTrace returns the spans of member, and retains the memory for converting them.
-func (r *Reader) openTrace(ctx context.Context, member registry.Member) (otlp.StoredTrace, error) {
-	if err := r.RetainMemory(ctx, query.TracePageMemory); err != nil {
-		return otlp.StoredTrace{}, err
-	}
-	r.RecordProgress()
-	trace, err := r.Registry.GetTrace(ctx, member)
-	if trace.ReadAt == nil {
-		// Most traces are small, and the client may be slow.
-		r.FreeMemory(max(query.TracePageMemory-jsonExpansion*len(trace.Data)-query.MinReservationSize, 0))
-		r.TrimMemory()
-	}
-	return trace, err
 }
 
 const (

@@ -74,8 +74,8 @@ func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) 
 	}
 }
 
-// newSpanReservation returns an otlp.StoredTrace.ResizeReservation for the account of ctx.
-func newSpanReservation(ctx context.Context) func(oldSize, newSize int) error {
+// NewSpanReservation returns an otlp.StoredTrace.ResizeReservation for the account of ctx.
+func NewSpanReservation(ctx context.Context) func(oldSize, newSize int) error {
 	// A part is in the buffer of VisitParts, and in one copy of the visitor's. Only a small one has further forms.
 	const maxFurtherSize = 32 << 20
 	getMemory := func(size int) int64 { return int64(2*size + min(4*size, maxFurtherSize)) }
@@ -114,7 +114,7 @@ func (c *Client) openMember(ctx context.Context, record RecordKey, index int, in
 		}
 		return c.openTrace(ctx, c.getShard(record), members[0], nil), nil
 	})
-	return otlp.StoredTrace{ResizeReservation: newSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
+	return otlp.StoredTrace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
 		trace, err := openOnce()
 		if err != nil {
 			return nil, 0, err
@@ -131,7 +131,7 @@ func (c *Client) openTrace(
 		return otlp.StoredTrace{Data: inlinePart}
 	}
 	var previousCopy []byte
-	return otlp.StoredTrace{ResizeReservation: newSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
+	return otlp.StoredTrace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
 		if part == nil {
 			return nil, 0, cmp.Or(err, ErrExpired)

@@ -22,7 +22,7 @@ func TestOneReadMayVisitTheLargestSpanInSeveralShards(t *testing.T) {
 		var group sync.WaitGroup
 		for range 3 {
 			group.Go(func() {
-				resize := newSpanReservation(readbudget.WithAccount(t.Context(), account))
+				resize := NewSpanReservation(readbudget.WithAccount(t.Context(), account))
 				if assert.ErrorIs(t, resize(0, 2*bufferSize), readbudget.ErrExhausted) &&
 					assert.NoError(t, resize(0, bufferSize)) {
 					time.Sleep(time.Second)

@@ -45,7 +45,7 @@ export const createTraceLink = (id) => createLink(formatRoute("trace", { id }), 
 
 /** @param {string} subject Names the trace. */
 export const createLateWarning = (subject) => createNotice("warning",
-  `Spans of ${subject} arrived after its window and are not stored, so errors may be missing. `,
+  `Spans of ${subject} arrived after its window. They are not stored, and its flow counts none of their errors. `,
   createLink(formatRoute("late"), "See the late spans and their errors"));
 
 /** @param {{fingerprint: string, bucket: string}} flow */

@@ -1,6 +1,6 @@
-/** Reads a stored trace, and arranges its spans as a tree. */
+/** Reads a trace and its late spans, and arranges its spans as a tree. */
 
-import { fetchJSON } from "./api.js";
+import { fetchJSON, fetchResponse, formatAPIURL } from "./api.js";
 
 /** @import {AnyValue, Attribute, Span, TracesData} from "./types.js" */
 /**
@@ -11,9 +11,11 @@ import { fetchJSON } from "./api.js";
  * @property {bigint} start In Unix nanoseconds, or zero if the span has no start time.
  * @property {number | undefined} duration In seconds. Undefined if a time is absent or the end precedes the start.
  * @property {boolean} isError
+ * @property {boolean} isLate
  * @property {number} depth
  * @property {Row[]} children In order of start time.
  */
+/** @typedef {{from: string, to?: string}} Arrivals A half-open range of arrival times. */
 
 export const statusNames = ["UNSET", "OK", "ERROR"];
 export const kindNames = ["unspecified", "internal", "server", "client", "producer", "consumer"];
@@ -39,7 +41,7 @@ function formatValue(value = {}) {
 export const listEntries = (attributes = []) => attributes.map(({ key = "", value }) => [key, formatValue(value)]);
 
 /** Returns the spans in order of start time. @param {TracesData} trace @returns {Row[]} */
-function listRows(trace) {
+function listRows(trace, isLate = false) {
   return trace.resourceSpans.flatMap((resourceSpans) => {
     const resource = resourceSpans.resource?.attributes ?? [];
     const service = formatValue(resource.find(({ key }) => key === "service.name")?.value) || "unknown_service";
@@ -47,7 +49,7 @@ function listRows(trace) {
       const [start, end] = [BigInt(span.startTimeUnixNano ?? 0), BigInt(span.endTimeUnixNano ?? 0)];
       const duration = start > 0n && end >= start && end < 2n ** 63n ? Number(end - start) / 1e9 : undefined;
       const isError = statusNames[span.status?.code ?? 0] === "ERROR";
-      return { span, resource, service, start, duration, isError, depth: 0, children: [] };
+      return { span, resource, service, start, duration, isError, isLate, depth: 0, children: [] };
     });
   }).sort((left, right) => Number(left.start - right.start));
 }
@@ -117,12 +119,36 @@ function linkChildren(rows) {
 }
 
 /**
- * Returns every span once, after its parent. A tree starts at each root, each orphan and one span of each parent cycle.
- * @param {string} traceID @param {string} [windowStart] The default is the earliest stored window.
+ * Returns the rows of a stored, recoverable or open trace, as arrangeRows does.
+ * @param {string} traceID @param {string} [windowStart] The default is the earliest window.
  * @param {{bucket: string, fingerprint: string}} [group] Selects the window that is in this record's group.
  */
 export async function fetchSpanRows(traceID, windowStart, group) {
-  const rows = listRows(await fetchJSON(["traces", traceID], { window_start: windowStart, ...group }));
+  const query = { recover: "true", window_start: windowStart, ...group };
+  return arrangeRows(listRows(await fetchJSON(["traces", traceID], query)));
+}
+
+/** @param {Row} row */
+const getCopyKey = ({ span, service, start, duration }) =>
+  JSON.stringify([span.spanId, span.name, span.kind, service, String(start), duration]);
+
+/**
+ * Returns the late spans, as arrangeRows does, and the time from which their arrivals are recoverable.
+ * @param {string} traceID @param {Arrivals} arrivals
+ * @param {Row[]} windowRows A retry can deliver one of these again after the window. Such a copy is omitted.
+ */
+export async function fetchLateRows(traceID, arrivals, windowRows) {
+  const response = await fetchResponse(formatAPIURL(["traces", traceID, "late"], { ...arrivals }));
+  const windowKeys = new Set(windowRows.map(getCopyKey));
+  const rows = listRows(await response.json(), true).filter((row) => !windowKeys.has(getCopyKey(row)));
+  return { rows: arrangeRows(rows), from: response.headers.get("Flowdedup-Arrivals-From") ?? arrivals.from };
+}
+
+/**
+ * Returns every span once, after its parent. A tree starts at each root, each orphan and one span of each parent cycle.
+ * @param {Row[]} rows In order of start time.
+ */
+function arrangeRows(rows) {
   const stack = linkChildren(rows).concat(rows).reverse();
   /** @type {Set<Row>} */
   const sorted = new Set();

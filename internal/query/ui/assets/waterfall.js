@@ -1,15 +1,15 @@
-/** The waterfall of one stored trace. */
+/** The waterfall of one trace, with its late spans below it on the same axis. */
 
-import { createBadge, createOperation, indentElement } from "./components.js";
+import { createBadge, createNotice, createOperation, indentElement } from "./components.js";
 import { createButton, createElement, setAttributes, setStyle } from "./dom.js";
-import { formatCount, formatQuantity, formatSeconds, getServiceColor } from "./format.js";
+import { formatCount, formatQuantity, formatSeconds, formatTime, getServiceColor } from "./format.js";
 import { createIncrementalList } from "./lists.js";
 import { renderAsynchronously } from "./loading.js";
 import { getHistoryValue, setHistoryValue } from "./routes.js";
 import { createSpanDetails } from "./span_details.js";
-import { computeSelfSeconds, fetchSpanRows, listEntries } from "./spans.js";
+import { computeSelfSeconds, fetchLateRows, fetchSpanRows, listEntries } from "./spans.js";
 
-/** @import {Row} from "./spans.js" */
+/** @import {Arrivals, Row} from "./spans.js" */
 /** @typedef {{origin: bigint, seconds: number}} TimeAxis */
 
 const pageSize = 500;
@@ -23,7 +23,7 @@ function computeTimeAxis(rows) {
 }
 
 /** @param {Row} row @param {TimeAxis} axis */
-function createSummary({ span, service, start, duration, isError, depth }, axis) {
+function createSummary({ span, service, start, duration, isError, isLate, depth }, axis) {
   /** @param {number} seconds */
   const formatWidth = (seconds) => `${(100 * seconds) / (axis.seconds || 1)}%`;
   const bar = start > 0n && setStyle(createElement("div"), {
@@ -33,6 +33,7 @@ function createSummary({ span, service, start, duration, isError, depth }, axis)
   });
   return createElement("summary",
     createElement("div.span-name", indentElement(createOperation(service, span.name ?? ""), depth),
+      isLate && createBadge("warning", "late", "It arrived after the window, and is no part of the trace."),
       isError && createBadge("bad", "error"),
       span.links && createBadge("muted", formatQuantity(span.links.length, "link"))),
     createElement("div.track", bar),
@@ -88,14 +89,36 @@ function createToolbar(rows, selectRow) {
     input, position);
 }
 
-/** @param {string} traceID @param {string} windowStart @param {string} [selectedSpanID] */
-export const createWaterfall = (traceID, windowStart, selectedSpanID) => renderAsynchronously(async () => {
-  const rows = await fetchSpanRows(traceID, windowStart);
+/**
+ * Returns the late rows of a window, and a notice unless they are all there. A failure does not hide the trace.
+ * @param {string} traceID @param {Arrivals} arrivals @param {Row[]} windowRows
+ */
+async function loadLateRows(traceID, arrivals, windowRows) {
+  try {
+    const { rows, from } = await fetchLateRows(traceID, arrivals, windowRows);
+    const isWhole = Date.parse(from) <= Date.parse(arrivals.from);
+    const text = `Late spans that arrived before ${formatTime(from)} UTC are no longer recoverable.`;
+    return { rows, notice: !isWhole && createNotice("warning", text) };
+  } catch (error) {
+    const reason = /** @type {Error} */ (error).message;
+    return { rows: [], notice: createNotice("warning", `The late spans cannot be read: ${reason}`) };
+  }
+}
+
+/**
+ * @param {string} traceID @param {string} windowStart @param {string} [selectedSpanID]
+ * @param {Arrivals} [arrivals] The time in which the window's late spans have arrived, if it has any.
+ */
+export const createWaterfall = (traceID, windowStart, selectedSpanID, arrivals) => renderAsynchronously(async () => {
+  const windowRows = await fetchSpanRows(traceID, windowStart);
+  const late = arrivals && await loadLateRows(traceID, arrivals, windowRows);
+  const rows = windowRows.concat(late?.rows ?? []);
   const axis = computeTimeAxis(rows);
   const name = `spans ${traceID} ${windowStart}`;
   const openIndexes = new Set(getHistoryValue(`open ${name}`, /** @type {number[]} */ ([])));
   const list = createIncrementalList(name, [...rows.keys()], pageSize, (index) => {
     const element = /** @type {HTMLDetailsElement} */ (createElement("details.span", createSummary(rows[index], axis)));
+    element.classList.toggle("first-late", index === windowRows.length);
     const appendDetails = () =>
       element.childElementCount === 1 && element.append(createSpanDetails(traceID, rows[index]));
     if ((element.open = openIndexes.has(index))) appendDetails();
@@ -122,5 +145,5 @@ export const createWaterfall = (traceID, windowStart, selectedSpanID) => renderA
   return createElement("div.waterfall",
     createElement("div.sticky", createToolbar(rows, selectRow),
       createElement("div.ruler.muted.small", createElement("span"), createElement("div.spread", ticks))),
-    list.element);
+    list.element, late?.notice);
 });

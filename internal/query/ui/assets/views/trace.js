@@ -12,6 +12,9 @@ import { createWaterfall } from "../waterfall.js";
 
 const refreshSeconds = 2;
 
+/** @type {Record<string, string>} */
+const spanTitles = { open: "Spans so far", pending: "Recovered spans", repeat: "Recovered spans" };
+
 /** @param {string} id @returns {Promise<Explanation>} */
 const fetchExplanation = (id) => fetchJSON(["traces", id, "explanation"]);
 
@@ -46,8 +49,28 @@ const createOwnFlowTable = ({ bucket, fingerprint }) => renderAsynchronously(asy
       createElement("p.muted", "The bucket is not sealed, so these counts still grow."));
 }, refreshSeconds);
 
-/** @param {string} id @param {TraceWindow} traceWindow @param {string} [spanID] */
-function createWindowSection(id, traceWindow, spanID) {
+/**
+ * Returns the time from the close of a window until the next one opened.
+ * @param {Explanation} explanation @param {TraceWindow} traceWindow
+ */
+const getLateArrivals = ({ windows }, traceWindow) =>
+  ({ from: traceWindow.window_end, to: windows[windows.indexOf(traceWindow) + 1]?.window_start });
+
+/** @param {Explanation} explanation @param {TraceWindow} traceWindow @param {string} [spanID] */
+function createSpanCard(explanation, traceWindow, spanID) {
+  const [id, { window_start: start, status }] = [explanation.trace_id, traceWindow];
+  const lateArrivals = traceWindow.has_late_spans ? getLateArrivals(explanation, traceWindow) : undefined;
+  return createCard(spanTitles[status] ?? "Stored spans",
+    createElement("p", createLink(formatAPIURL(["traces", id], { recover: "true", window_start: start }), "OTLP/JSON"),
+      lateArrivals &&
+        [" · ", createLink(formatAPIURL(["traces", id, "late"], lateArrivals), "Late spans as OTLP/JSON")],
+      status === "repeat" && createElement("span.muted", " · A repeat can be read only until the lookback ends.")),
+    createWaterfall(id, start, spanID, lateArrivals));
+}
+
+/** @param {Explanation} explanation @param {TraceWindow} traceWindow @param {string} [spanID] */
+function createWindowSection(explanation, traceWindow, spanID) {
+  const id = explanation.trace_id;
   const { window_start: start, status, fingerprint, records } = traceWindow;
   const ownRecords = records.slice(0, status === "linked" ? 0 : 1);
   const isStored = status === "representative" || status === "linked";
@@ -60,17 +83,17 @@ function createWindowSection(id, traceWindow, spanID) {
         createLink(formatRoute("flow", { fingerprint }), createElement("code", fingerprint))),
       createGroupTable(records.slice(ownRecords.length)),
       traceWindow.may_have_more_records && createElement("p.muted", "It may be in more groups, which are not shown.")),
-    isStored && createCard("Stored spans",
-      createElement("p", createLink(formatAPIURL(["traces", id], { window_start: start }), "OTLP/JSON")),
-      createWaterfall(id, start, spanID)),
+    createSpanCard(explanation, traceWindow, spanID),
     isStored && createMemberCard(id, start, records[0]),
     status === "repeat" &&
       createCard("The flow's representative", createWaterfall(records[0].trace_id, records[0].window_start)));
   if (status === "open" || status === "pending") {
     refreshPeriodically(section, refreshSeconds, async () => {
-      const explanation = await fetchExplanation(id).catch(() => null); // The health report shows a failure.
-      const current = explanation?.windows.find((candidate) => candidate.window_start === start);
-      if (current && current.status !== status) section.replaceWith(createWindowSection(id, current, spanID));
+      const latest = await fetchExplanation(id).catch(() => null); // The health report shows a failure.
+      const current = latest?.windows.find((candidate) => candidate.window_start === start);
+      if (latest && current && current.status !== status) {
+        section.replaceWith(createWindowSection(latest, current, spanID));
+      }
     });
   }
   return section;
@@ -87,6 +110,6 @@ export async function renderTrace(query) {
     explanation.windows.length === 0 && createCard("Not found", createOutcome(explanation),
       createElement("p.muted", "If this is a fingerprint, ",
         createLink(formatRoute("flow", { fingerprint: id }), "open its flow"), ".")),
-    ...explanation.windows.map((traceWindow) => createWindowSection(id, traceWindow, query.span)),
+    ...explanation.windows.map((traceWindow) => createWindowSection(explanation, traceWindow, query.span)),
   ];
 }

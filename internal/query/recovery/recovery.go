@@ -1,0 +1,143 @@
+// Package recovery reads spans that no shard stores, from the stream logs: those of an open window, of a closed window
+// within the lookback, and late spans. It writes nothing.
+//
+// The owner of the trace's partition returns the positions of the requests that hold the spans. The holders of those
+// requests extract the spans, and a loader merges them as the materializer would, and checks that none is missing.
+//
+// A closed window is final, so any owner that has it can answer. Every other answer depends on how far the owner has
+// read, and is accepted only if that is at most MaxLag before the request.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query"
+	"flowdedup/internal/stream"
+)
+
+// MaxLag is the age from which an acknowledged span is in every answer. Assembly is normally about half as far behind.
+const MaxLag = 5 * time.Second
+
+// Window is a recovered window of a trace ID.
+type Window struct {
+	Start model.Time
+	// Fingerprint is zero while the window is open.
+	Fingerprint model.Fingerprint
+	// ReadTo is zero for a closed window. An open one has the spans that arrived before it.
+	ReadTo model.Time
+	Spans  otlp.StoredTrace
+}
+
+// ReadWindow returns the earliest recoverable window of id that opened in starts, or nil if there is none.
+func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange) (*Window, error) {
+	if !r.State.AllowsFormat(model.FormatVersion6) ||
+		starts.To <= r.State.Settings.GetEpochStart(r.State.GetBodyWatermark()) {
+		return nil, nil
+	}
+	requiredTo := r.GetTime().Add(-MaxLag)
+	locations, err := pollLocations(ctx, r, id, starts, func(found assembly.TraceLocations) bool {
+		if len(found.Windows) == 0 {
+			return found.Known.To > min(requiredTo, starts.To)
+		}
+		return found.Windows[0].Start < found.ClosedTo || found.Known.To > requiredTo
+	})
+	if err != nil || len(locations.Windows) == 0 {
+		return nil, err
+	}
+	located := locations.Windows[0]
+	window := &Window{Start: located.Start, Fingerprint: located.Fingerprint}
+	isOpen := located.Start >= locations.ClosedTo
+	if isOpen {
+		window.ReadTo = locations.Known.To
+	}
+	if err := r.RetainMemory(ctx, len(located.Positions)*positionMemory); err != nil {
+		return nil, err
+	}
+	window.Spans, err = loadSpans(ctx, r, limitedStreams{r}, spanSet{id, located.Positions, located.SpanCount, isOpen})
+	if errors.Is(err, stream.ErrReleased) {
+		return nil, nil
+	}
+	return window, err
+}
+
+// ReadLateSpans returns the late spans of id that arrived in the recoverable part of arrivals, and that part. It
+// includes all late spans of a window that is recoverable.
+func ReadLateSpans(
+	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange,
+) (spans otlp.StoredTrace, covered model.TimeRange, err error) {
+	if err := r.State.RequireFormat(model.FormatVersion6, "reading late spans"); err != nil {
+		return spans, covered, query.NewError(http.StatusBadRequest, "%v", err)
+	}
+	requiredTo := min(r.GetTime().Add(-MaxLag), arrivals.To)
+	progress, err := pollLocations(ctx, r, id, model.TimeRange{}, func(found assembly.TraceLocations) bool {
+		return found.Known.To > requiredTo
+	})
+	if err != nil {
+		return spans, covered, err
+	}
+	// The logs begin a window earlier, so a release during the read rarely affects it.
+	covered.From = max(arrivals.From, progress.Known.From.Add(r.State.Settings.Window),
+		assembly.GetLatePositionsFrom(r.State))
+	covered.To = max(min(arrivals.To, progress.Known.To), covered.From)
+	if covered.From == covered.To {
+		return spans, covered, nil
+	}
+	late, err := r.Assembly.LocateLateSpans(ctx, id, covered, func(positionCount int) error {
+		r.RecordProgress()
+		return r.RetainMemory(ctx, positionCount*positionMemory)
+	})
+	if err == nil && len(late.Positions) > 0 {
+		spans, err = loadSpans(ctx, r, limitedStreams{r}, spanSet{id, late.Positions, late.SpanCount, true})
+	}
+	return spans, covered, err
+}
+
+// pollLocations locates the windows of id that opened in starts until the result satisfies isCurrent. A node that has
+// lost the partition without knowing it makes no progress, so the request times out.
+func pollLocations(
+	ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange,
+	isCurrent func(assembly.TraceLocations) bool,
+) (assembly.TraceLocations, error) {
+	for readTo := model.Time(0); ; {
+		locations, err := r.Assembly.LocateTrace(ctx, id, starts)
+		if err != nil {
+			return locations, fmt.Errorf("locate trace %s: %w", id, err)
+		}
+		if locations.Known.To > readTo {
+			readTo = locations.Known.To
+			r.RecordProgress()
+		}
+		if isCurrent(locations) {
+			return locations, nil
+		}
+		if host.Sleep(ctx, r.State.Settings.EpochLength/8) != nil {
+			return locations, fmt.Errorf("the trace's partition is assembled only up to %s", locations.Known.To)
+		}
+	}
+}
+
+// limitedStreams counts each fetch as one of the node's concurrent lookups, so that recovery cannot occupy the holders,
+// from which the shards fetch too.
+type limitedStreams struct{ *query.Request }
+
+func (s limitedStreams) FetchForClient(
+	ctx context.Context, location stream.TraceLocation, maxSize int,
+) (fetched stream.FetchedTrace, err error) {
+	if s.Streams == nil {
+		return fetched, query.NewError(http.StatusServiceUnavailable, "this node is still opening its logs")
+	}
+	err = s.RunUnqueuedRead(ctx, func() error {
+		fetched, err = s.Streams.FetchForClient(ctx, location, maxSize)
+		return err
+	})
+	s.Gate.YieldToRequests()
+	return fetched, err
+}
