@@ -30,7 +30,7 @@ type Config struct {
 	// IsInsecure makes a node without a Guard accept any Host header.
 	IsInsecure bool
 
-	// These fields are described in metadata.Config.
+	// These fields are described in bootstrap.Config.
 	Seeds              []string
 	Settings           model.Settings
 	Limits             model.Limits

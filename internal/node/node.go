@@ -13,6 +13,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
@@ -120,7 +121,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	}
 	n.startComponent("consensus", n.consensus.Run)
 	n.startComponent("store probes", n.probeSlowStore)
-	if n.metadata, err = metadata.New(metadata.Config{
+	if n.metadata, err = metadata.New(bootstrap.Config{
 		Host: waitingHost, Directory: n.Directory, Self: self, Seeds: n.Seeds,
 		Settings: n.Settings, Limits: n.Limits, TagKeys: n.TagKeys, ExpectedNodeCount: n.ExpectedNodeCount,
 		MaxSiblingCount: n.MaxSiblingCount, DurationThresholds: n.DurationThresholds, NonWaitingDisk: n.Host.Disk,
@@ -140,7 +141,8 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	analysis.RegisterRoutes(n.queries)
 	jaeger.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{
-		Node: n.ID, Metadata: n.metadata, Transport: n.transport, GetDiskShortage: n.disk.getShortage,
+		Node: n.ID, Metadata: n.metadata, Bootstrap: n.metadata.Bootstrap, Transport: n.transport,
+		GetDiskShortage: n.disk.getShortage,
 	})
 	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
 	return nil

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
@@ -29,7 +29,7 @@ func (n *Node) openRecorder() *orphan.Recorder {
 // startRecorder sets aside the logs of earlier processes that the cluster lacks. It must precede the streams.
 func (n *Node) startRecorder() (orphan.Catalog, error) {
 	recorder := n.openRecorder()
-	if _, err := recorder.CollectLogs(n.metadata.GetIncarnation(), nil); err != nil {
+	if _, err := recorder.CollectLogs(n.metadata.Bootstrap.GetIncarnation(), nil); err != nil {
 		return orphan.Catalog{}, fmt.Errorf("collect the logs that the cluster lacks: %w", err)
 	}
 	n.startComponent("stream history", func(ctx context.Context) error { return recorder.Run(ctx, n.metadata) })
@@ -41,18 +41,18 @@ func (n *Node) startRecorder() (orphan.Catalog, error) {
 
 // collectOrphansAtExit reports whether the cluster has stopped this node with cause, and lacks some of its streams.
 func (n *Node) collectOrphansAtExit(cause error) (bool, error) {
-	var cluster metadata.Incarnation
+	var cluster bootstrap.Incarnation
 	if n.metadata != nil {
-		cluster = n.metadata.GetExcludingIncarnation()
-	} else if removal, isRemoval := errors.AsType[*metadata.RemovalError](cause); isRemoval {
+		cluster = n.metadata.Bootstrap.GetExcludingIncarnation()
+	} else if removal, isRemoval := errors.AsType[*bootstrap.RemovalError](cause); isRemoval {
 		cluster = removal.Cluster
 	}
 	if cluster.State == nil {
 		return false, nil
 	}
-	var exclusion *metadata.Exclusion
+	var exclusion *bootstrap.Exclusion
 	if p := n.pipeline.Load(); p != nil && p.receiver.GetStatus().SpansAccepted > 0 {
-		exclusion = n.metadata.GetExclusion()
+		exclusion = n.metadata.Bootstrap.GetExclusion()
 	}
 	return n.openRecorder().CollectLogs(cluster, exclusion)
 }
@@ -75,7 +75,7 @@ func (n *Node) resendOrphansAtExit(ctx context.Context, cause error) error {
 func (n *Node) resendOrphans(ctx context.Context) error {
 	self := &orphan.Member{
 		Peer:          transport.Peer{Node: n.ID, Address: n.getAdvertisedAddress(n.Listen.Peer)},
-		IncarnationID: n.metadata.GetIncarnation().ID,
+		IncarnationID: n.metadata.Bootstrap.GetIncarnation().ID,
 	}
 	for {
 		err := n.getOrphans().ResendLogs(ctx, n.getPeerNetwork(), n.Logger, self)

@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/bootstrap"
 )
 
-// RestoreDirectory is metadata.RestoreDirectory for a directory that this build reads and no node is using.
+// RestoreDirectory is bootstrap.RestoreDirectory for a directory that this build reads and no node is using.
 func RestoreDirectory(disk vfs.FS, directory, incarnation string) error {
 	path := getIdentityPath(disk, directory)
 	identity, err := readIdentity(disk, path)
@@ -24,5 +24,5 @@ func RestoreDirectory(disk vfs.FS, directory, incarnation string) error {
 	if err != nil {
 		return fmt.Errorf("cannot lock %s: stop the node that is running on it: %w", directory, err)
 	}
-	return errors.Join(metadata.RestoreDirectory(disk, directory, identity.Node, incarnation), lock.Close())
+	return errors.Join(bootstrap.RestoreDirectory(disk, directory, identity.Node, incarnation), lock.Close())
 }

@@ -32,7 +32,7 @@ type BlockedGroup struct {
 
 // ListBlockedGroups probes the groups in ids, and returns those that are blocked.
 func (s *Service) ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*BlockedGroup {
-	current := s.GetLastKnownState()
+	current := s.Bootstrap.GetLastKnownState()
 	groups := maps.Collect(current.IterateGroups)
 	return transport.CallEach(ctx, ids, state.PeerCallTimeout,
 		func(ctx context.Context, id consensus.GroupID) (*BlockedGroup, error) {
@@ -77,7 +77,7 @@ func listPeers(members []*state.Member) (peers []consensus.Peer) {
 // restartBlockedGroups forces the blocked groups whose BlockedGroup.Nodes are all among nodes. It returns rejection,
 // and changes nothing, if one of nodes belongs to no such group.
 func (s *Service) restartBlockedGroups(ctx context.Context, nodes []model.NodeID, rejection error) error {
-	state := s.GetLastKnownState()
+	state := s.Bootstrap.GetLastKnownState()
 	groups := slices.DeleteFunc(s.ListBlockedGroups(ctx, slices.Sorted(maps.Keys(maps.Collect(state.IterateGroups)))),
 		func(group *BlockedGroup) bool {
 			return slices.ContainsFunc(group.Nodes, func(node model.NodeID) bool { return !slices.Contains(nodes, node) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -25,8 +26,8 @@ import (
 
 const (
 	testShardCount = 2
-	recordPath     = "/data/" + recordFileName
-	locationPath   = "/data/" + locationFileName
+	recordPath     = "/data/" + bootstrap.RecordFileName
+	locationPath   = "/data/" + bootstrap.LocationFileName
 )
 
 // testCluster runs the metadata and consensus services of several nodes in virtual time.
@@ -98,7 +99,7 @@ func (n *testNode) start() {
 	for shard := range model.Shard(testShardCount) {
 		groups.OpenGroup(consensus.GetShardGroup(shard), newMachine())
 	}
-	service, err := New(Config{
+	service, err := New(bootstrap.Config{
 		Host: system, Directory: "/data", Self: n.self, Seeds: n.seeds,
 		Settings: n.settings, ExpectedNodeCount: len(t.nodes), Consensus: groups, Transport: peers, Logger: logger,
 		NonWaitingDisk: system.Disk,
@@ -136,8 +137,8 @@ func (n *testNode) start() {
 // createCluster repeats CreateCluster until its outcome is certain.
 func createCluster(ctx context.Context, service *Service) error {
 	for {
-		err := service.CreateCluster(ctx)
-		isCertain := err == nil || errors.Is(err, ErrClusterExists) || errors.Is(err, control.ErrRejected)
+		err := service.Bootstrap.CreateCluster(ctx)
+		isCertain := err == nil || errors.Is(err, bootstrap.ErrClusterExists) || errors.Is(err, control.ErrRejected)
 		if isCertain || host.Sleep(ctx, state.RetryDelay) != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
@@ -82,6 +83,6 @@ func TestDeclareLostThatIsStaleAfterForcingTheMetadataCanBeRepeated(t *testing.T
 		require.Len(c, caller.GetState().Members, 3)
 		require.NoError(c, caller.DeclareLost(WithBaseVersion(c.newContext(), stale.Version), lost))
 		require.Len(c, caller.GetState().Members, 1)
-		require.EqualValues(c, 1, countRecoveries(caller.GetState().Version))
+		require.EqualValues(c, 1, bootstrap.CountRecoveries(caller.GetState().Version))
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
@@ -30,7 +31,7 @@ func (c *testCluster) requireNoCluster(nodes ...*testNode) {
 	c.Helper()
 	time.Sleep(time.Minute)
 	for _, node := range nodes {
-		require.Nil(c, node.record.Load(), node.getID())
+		require.Nil(c, node.Bootstrap.FindRecord(), node.getID())
 		require.False(c, node.HasLease())
 		require.Empty(c, node.exited)
 	}
@@ -56,7 +57,7 @@ func TestConcurrentCallsCreateOneCluster(t *testing.T) {
 			calls.Go(func() {
 				if err := createCluster(ctx, node.Service); err == nil {
 					successCount.Add(1)
-				} else if errors.Is(err, ErrClusterExists) {
+				} else if errors.Is(err, bootstrap.ErrClusterExists) {
 					conflictCount.Add(1)
 				}
 			})
@@ -75,7 +76,7 @@ func TestInterruptedCreationCanBeRepeated(t *testing.T) {
 				runCreationTest(t, 3, func(c *testCluster) {
 					creator, ctx := c.nodes[0], c.newContext()
 					startWithoutWaiting(c.nodes...)
-					go func() { _ = c.nodes[1].CreateCluster(ctx) }()
+					go func() { _ = c.nodes[1].Bootstrap.CreateCluster(ctx) }()
 					time.Sleep(delay)
 					c.crashNodes(creator)
 					if isWiped {
@@ -83,7 +84,7 @@ func TestInterruptedCreationCanBeRepeated(t *testing.T) {
 					}
 					creator.start()
 					if err := createCluster(ctx, c.nodes[2].Service); err != nil {
-						require.ErrorIs(c, err, ErrClusterExists)
+						require.ErrorIs(c, err, bootstrap.ErrClusterExists)
 					}
 					c.requireOneCluster(c.nodes...)
 				})
@@ -99,7 +100,7 @@ func TestCreationFailsIfASeedHasOrReachesACluster(t *testing.T) {
 		startWithoutWaiting(existing...)
 		require.NoError(c, createCluster(c.newContext(), existing[0].Service))
 		c.requireOneCluster(existing...)
-		require.ErrorIs(c, existing[1].CreateCluster(c.newContext()), ErrClusterExists)
+		require.ErrorIs(c, existing[1].Bootstrap.CreateCluster(c.newContext()), bootstrap.ErrClusterExists)
 
 		for _, node := range added {
 			node.seeds = []string{"node3:1", "node4:1", "node5:1"}
@@ -107,9 +108,9 @@ func TestCreationFailsIfASeedHasOrReachesACluster(t *testing.T) {
 		added[2].seeds = append(added[2].seeds, "node0:1")
 		c.world.Partition(added[2].server, existing[0].server)
 		startWithoutWaiting(added...)
-		require.ErrorContains(c, added[0].CreateCluster(c.newContext()), `every seed of node "node5" must answer`)
+		require.ErrorContains(c, added[0].Bootstrap.CreateCluster(c.newContext()), `every seed of node "node5" must answer`)
 		c.world.Heal()
-		require.ErrorIs(c, createCluster(c.newContext(), added[0].Service), ErrClusterExists)
+		require.ErrorIs(c, createCluster(c.newContext(), added[0].Service), bootstrap.ErrClusterExists)
 		c.requireOneCluster(c.nodes...)
 	})
 }
@@ -161,7 +162,7 @@ func TestEmptiedFoundersThatHadTheMetadataCreateNoCluster(t *testing.T) {
 		c.requireNoCluster(nodes[:3]...)
 		c.world.Heal()
 		time.Sleep(time.Minute)
-		require.ErrorIs(c, nodes[0].CreateCluster(c.newContext()), ErrClusterExists)
+		require.ErrorIs(c, nodes[0].Bootstrap.CreateCluster(c.newContext()), bootstrap.ErrClusterExists)
 		require.NoError(c, nodes[4].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
 		c.requireOneCluster(nodes...)
 	})
@@ -239,8 +240,8 @@ func TestAddressesOfRemovedFoundersCanHoldASeparateCluster(t *testing.T) {
 func TestSecondClusterThatFormatVersion5HasStoppedStaysStopped(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
-		node, first := nodes[0], newClusterRecord(statetest.NewState(t, 3))
-		require.NoError(c, node.getDirectory().checkSecondClusterStop(node.getRecord()))
+		node, first := nodes[0], bootstrap.NewRecord(statetest.NewState(t, 3))
+		require.NoError(c, node.config.GetDirectory().CheckSecondClusterStop(node.Bootstrap.GetRecord()))
 		data := state.EncodeFile(model.FormatVersion5, map[string]any{
 			"InstanceID": 7, "Record": first, "SecondClusterID": node.GetState().ClusterID,
 		})
@@ -248,7 +249,7 @@ func TestSecondClusterThatFormatVersion5HasStoppedStaysStopped(t *testing.T) {
 		_, err := New(node.config)
 		require.ErrorIs(c, err, state.ErrRemoved)
 		require.ErrorContains(c, err, "second cluster")
-		removal, _ := errors.AsType[*RemovalError](err)
+		removal, _ := errors.AsType[*bootstrap.RemovalError](err)
 		require.EqualValues(c, 7, removal.Cluster.ID)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -80,7 +81,7 @@ func (c *testCluster) moveMetadataGroup() {
 	}
 	for _, node := range c.nodes {
 		c.waitUntil("the group has moved", func() bool {
-			return slices.Equal(node.getRecord().MetadataGroup.Voters, []model.NodeID{"node3", "node4", "node5"})
+			return slices.Equal(node.Bootstrap.GetRecord().MetadataGroup.Voters, []model.NodeID{"node3", "node4", "node5"})
 		})
 	}
 }
@@ -131,7 +132,7 @@ func TestSecondGroupWithoutWitnessesStopsOnContact(t *testing.T) {
 		c.startNodes(founders...)
 		c.world.Heal()
 		for _, founder := range founders {
-			require.ErrorIs(c, c.waitForExit(founder), errOutdatedGroup)
+			require.ErrorIs(c, c.waitForExit(founder), bootstrap.ErrOutdatedGroup)
 		}
 		c.crashNodes(founders...)
 		c.startNodes(founders...)
@@ -185,7 +186,7 @@ func TestWitnessThatLosesItsNewerRecordIsNotAwaited(t *testing.T) {
 		c.crashNodes(c.nodes...)
 		for _, node := range c.nodes {
 			node.start()
-			time.Sleep(rediscoveryInterval / 10)
+			time.Sleep(bootstrap.RediscoveryInterval / 10)
 		}
 		c.crashNodes(witness)
 		witness.wipeDisk()
@@ -220,7 +221,7 @@ func TestDamagedRecordIsCopiedAndNeverCreatesACluster(t *testing.T) {
 		restartWithDamage(c.nodes...)
 		time.Sleep(time.Minute)
 		for _, node := range c.nodes {
-			require.Nil(c, node.record.Load())
+			require.Nil(c, node.Bootstrap.FindRecord())
 		}
 	})
 }
@@ -237,7 +238,7 @@ func TestClusterStartsWithoutAFounderThatFailsDuringCreation(t *testing.T) {
 						node.start()
 					}
 					// The cluster exists once a survivor has its record.
-					for survivors[0].record.Load() == nil && survivors[1].record.Load() == nil {
+					for survivors[0].Bootstrap.FindRecord() == nil && survivors[1].Bootstrap.FindRecord() == nil {
 						time.Sleep(100 * time.Microsecond)
 					}
 					time.Sleep(delay)

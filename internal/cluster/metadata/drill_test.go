@@ -28,7 +28,7 @@ func TestEmptiedNodeWhoseSeedsAreSilentJoinsNoDrill(t *testing.T) {
 			time.Sleep(30 * time.Second)
 			c.world.Heal()
 			require.NoError(c, emptied.WaitUntilJoined(c.newContext()))
-			require.Equal(c, founders[0].GetIncarnation().ID, emptied.GetIncarnation().ID)
+			require.Equal(c, founders[0].Bootstrap.GetIncarnation().ID, emptied.Bootstrap.GetIncarnation().ID)
 			c.requireProgress(nodes...)
 		})
 	}
@@ -61,7 +61,7 @@ func TestCopyWithADamagedRecordJoinsItsDrill(t *testing.T) {
 			}
 			drill[2].server.Crash()
 			c.startNodes(drill...)
-			require.Equal(c, drill[0].GetIncarnation().ID, drill[2].GetIncarnation().ID)
+			require.Equal(c, drill[0].Bootstrap.GetIncarnation().ID, drill[2].Bootstrap.GetIncarnation().ID)
 			c.requireProgress(slices.Concat(nodes, drill)...)
 		})
 	}
@@ -77,11 +77,11 @@ func TestCopyWithADamagedRecordThatStartsFirstWaitsForItsDrill(t *testing.T) {
 		drill[2].start()
 		time.Sleep(20 * time.Second)
 		require.Equal(c, nodes[2].self.Address, nodes[0].GetState().GetAddress(nodes[2].getID()))
-		require.Nil(c, drill[2].record.Load())
+		require.Nil(c, drill[2].Bootstrap.FindRecord())
 		c.startNodes(nodes[2], drill[0], drill[1])
 		c.requireProgress(slices.Concat(nodes, drill)...)
-		require.Equal(c, drill[0].GetIncarnation().ID, drill[2].GetIncarnation().ID)
-		require.NotEqual(c, nodes[0].GetIncarnation().ID, drill[2].GetIncarnation().ID)
+		require.Equal(c, drill[0].Bootstrap.GetIncarnation().ID, drill[2].Bootstrap.GetIncarnation().ID)
+		require.NotEqual(c, nodes[0].Bootstrap.GetIncarnation().ID, drill[2].Bootstrap.GetIncarnation().ID)
 	})
 }
 

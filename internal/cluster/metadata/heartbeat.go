@@ -52,7 +52,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 		if isRegistered && !isClosed(s.joined) {
 			if uncertainty <= uncertaintyLimit {
 				s.config.Logger.Info("joined the cluster", "member_count", len(current.Members))
-				s.confirmLocation()
+				s.Bootstrap.ConfirmLocation()
 				s.logOptionConflicts(current)
 				close(s.joined)
 			}
@@ -131,21 +131,9 @@ func (s *Service) buildHeartbeat() *control.Heartbeat {
 // registerProcess tries to replace the process that state lists for this node. The next heartbeat
 // shows the outcome.
 func (s *Service) registerProcess(ctx context.Context, state *state.State) error {
-	request := &control.Registration{Member: s.config.Self, LatestFormat: model.LatestFormatVersion}
-	if id := s.getIncarnationID(); id != state.ClusterID {
-		request.Member.IncarnationID = id
-	}
-	if previous := state.Members[s.config.Self.Process.Node]; previous != nil {
-		request.Replaces = previous.Process.RunID
-		if isFenced, err := s.checkPredecessor(ctx, state, previous); err != nil || !isFenced {
-			return err
-		}
-	}
-	if mayJoin, err := s.checkUnlistedDirectory(ctx, state); !mayJoin {
+	request, err := s.Bootstrap.PrepareRegistration(ctx, state)
+	if request == nil {
 		return err
-	}
-	if !state.IsLive(s.config.Self.Process.Node) {
-		s.replacedRunID = request.Replaces
 	}
 	// The leader refuses every operation of a node that was removed since state. The next heartbeat shows that.
 	attemptContext, cancel := context.WithTimeout(ctx, registrationAttemptTimeout)

@@ -106,7 +106,7 @@ func (l *leader) run(ctx context.Context) error {
 	defer close(l.stopped)
 	defer l.leader.Store(nil)
 
-	epochLength := l.record.Load().Configuration.Settings.EpochLength
+	epochLength := l.Bootstrap.FindRecord().Configuration.Settings.EpochLength
 	getStepDelay := func() time.Duration { return epochLength - l.Clock.GetReading()%epochLength + time.Millisecond }
 	timer := time.NewTimer(getStepDelay())
 	for {

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"flowdedup/internal/platform/host"
-
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/cluster/bootstrap"
+	"flowdedup/internal/platform/host"
 )
 
 func TestNodeThatWasDownOnTheOldDisksDoesNotJoinThem(t *testing.T) {
@@ -24,7 +25,7 @@ func TestNodeThatWasDownOnTheOldDisksDoesNotJoinThem(t *testing.T) {
 		rollBackFounders()
 		c.startNodes(founders...)
 		omitted.start()
-		require.ErrorIs(c, c.waitForExit(omitted), errUnlistedDirectory)
+		require.ErrorIs(c, c.waitForExit(omitted), bootstrap.ErrUnlistedDirectory)
 		c.crashNodes(omitted)
 		omitted.wipeDisk()
 		c.startNodes(omitted)
@@ -38,14 +39,17 @@ func TestLaterNodeOfAnEarlierReleaseDoesNotJoinOldDisks(t *testing.T) {
 		c.startNodes(founders...)
 		rollBackFounders := c.backUpFounders()
 		c.startNodes(added)
-		current := added.startLocation
-		version4Location := location{IncarnationID: current.IncarnationID, Address: current.Address, Peers: current.Peers}
-		require.NoError(c, added.getDirectory().writeLocation(version4Location))
+		current, _, err := added.config.GetDirectory().ReadLocation(nil, added.getID())
+		require.NoError(c, err)
+		version4Location := bootstrap.Location{
+			IncarnationID: current.IncarnationID, Address: current.Address, Peers: current.Peers,
+		}
+		require.NoError(c, added.config.GetDirectory().WriteLocation(version4Location))
 		c.crashNodes(added)
 		rollBackFounders()
 		c.startNodes(founders...)
 		added.start()
-		require.ErrorIs(c, c.waitForExit(added), errUnlistedDirectory)
+		require.ErrorIs(c, c.waitForExit(added), bootstrap.ErrUnlistedDirectory)
 	})
 }
 
@@ -64,7 +68,7 @@ func TestMetadataReplicaThatWasDownDuringTheBackupStopsNoRestoredNode(t *testing
 		c.restoreNodes(founders...)
 		c.startNodes(founders...)
 		omitted.start()
-		require.ErrorIs(c, c.waitForExit(omitted), errOtherIncarnation)
+		require.ErrorIs(c, c.waitForExit(omitted), bootstrap.ErrOtherIncarnation)
 		time.Sleep(10 * time.Second)
 		c.requireProgress(founders...)
 	})
@@ -123,18 +127,20 @@ func TestRestartCompletesAMoveThatOnlyOneNodeHasStored(t *testing.T) {
 	t.Parallel()
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
 		moved := c.restoreElsewhere(nodes...)
-		var locations []*location
+		var locations []*bootstrap.Location
 		for _, node := range moved {
-			stored, err := readStoredValue[location](directory{node.server.Start().Disk, "/data"}, locationFileName)
+			stored, err := bootstrap.ReadStoredValue[bootstrap.Location](bootstrap.Directory{
+				Disk: node.server.Start().Disk, Path: "/data",
+			}, bootstrap.LocationFileName)
 			require.NoError(c, err)
 			locations = append(locations, stored)
 			node.server.Crash()
 		}
 		c.startNodes(moved...)
 		for index := 1; index < len(moved); index++ {
-			files := moved[index].getDirectory()
-			require.NoError(c, files.writeLocation(*locations[index]))
-			require.NoError(c, files.writeRecord(nodes[index].record.Load(), locations[index].IncarnationID))
+			files := moved[index].config.GetDirectory()
+			require.NoError(c, files.WriteLocation(*locations[index]))
+			require.NoError(c, files.WriteRecord(nodes[index].Bootstrap.FindRecord(), locations[index].IncarnationID))
 		}
 		c.crashNodes(moved...)
 		c.startNodes(moved...)
@@ -151,14 +157,14 @@ func TestDrillWithDamagedLocationsKeepsItsIncarnationID(t *testing.T) {
 		c.startNodes(drill...)
 		c.startNodes(nodes[3])
 		time.Sleep(10 * time.Second)
-		incarnationID := drill[0].GetIncarnation().ID
+		incarnationID := drill[0].Bootstrap.GetIncarnation().ID
 		c.crashNodes(drill[0])
 		c.removeLocations(drill[1:]...)
 		startWithoutWaiting(drill[1:]...)
 		time.Sleep(time.Minute)
 		for _, node := range drill[1:] {
 			require.Empty(c, node.exited)
-			require.Equal(c, incarnationID, node.GetIncarnation().ID)
+			require.Equal(c, incarnationID, node.Bootstrap.GetIncarnation().ID)
 		}
 		c.startNodes(drill[0])
 		c.requireProgress(slices.Concat(drill, nodes)...)
@@ -183,6 +189,6 @@ func TestBackupThatIsRestoredTwiceWithTheSameSeedsFormsTwoClusters(t *testing.T)
 		time.Sleep(20 * time.Second)
 		c.requireProgress(added...)
 		c.requireProgress(second...)
-		require.NotEqual(c, added[0].getIncarnationID(), second[0].getIncarnationID())
+		require.NotEqual(c, added[0].Bootstrap.GetIncarnationID(), second[0].Bootstrap.GetIncarnationID())
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -35,7 +36,8 @@ func (c *testCluster) moveNodes(seeds []string, nodes ...*testNode) []*testNode 
 func (c *testCluster) restoreNodes(nodes ...*testNode) {
 	c.restoreCount++
 	for _, node := range nodes {
-		require.NoError(c, RestoreDirectory(node.server.Start().Disk, "/data", node.getID(), fmt.Sprint(c.restoreCount)))
+		require.NoError(c, bootstrap.RestoreDirectory(node.server.Start().Disk, "/data", node.getID(),
+			fmt.Sprint(c.restoreCount)))
 		node.server.Crash()
 	}
 }
@@ -115,7 +117,7 @@ func TestMovedMajorityJoinsOnceASurvivorHasItAmongItsSeeds(t *testing.T) {
 		moved := c.moveNodes(seeds, nodes[:2]...)
 		startWithoutWaiting(moved...)
 		time.Sleep(time.Minute)
-		require.True(c, survivor.GetLastKnownState().Members["node0"].IsMoveWaiting)
+		require.True(c, survivor.Bootstrap.GetLastKnownState().Members["node0"].IsMoveWaiting)
 		require.ErrorContains(c, survivor.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}), "is running")
 		c.crashNodes(survivor)
 		survivor.seeds = seeds
@@ -151,7 +153,7 @@ func TestDeclareLostFindsSurvivorsAtNewAddresses(t *testing.T) {
 			}
 			startWithoutWaiting(survivors...)
 			time.Sleep(10 * time.Second)
-			require.Equal(c, "copy1:1", survivors[0].GetLastKnownState().GetAddress("node1"))
+			require.Equal(c, "copy1:1", survivors[0].Bootstrap.GetLastKnownState().GetAddress("node1"))
 			require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), []model.NodeID{"node1", "node2"}), "is running")
 			require.NoError(c, survivors[0].DeclareLost(c.newContext(), []model.NodeID{"node2"}))
 			require.NoError(c, survivors[1].WaitUntilJoined(c.newContext()))
@@ -287,7 +289,7 @@ func TestNodeThatJoinedAfterTheOldDisksDoesNotJoinThem(t *testing.T) {
 		rollBackFounders()
 		c.startNodes(founders...)
 		added.start()
-		require.ErrorIs(c, c.waitForExit(added), errUnlistedDirectory)
+		require.ErrorIs(c, c.waitForExit(added), bootstrap.ErrUnlistedDirectory)
 		require.NotContains(c, founders[0].GetState().Members, added.getID())
 		c.crashNodes(added)
 		added.wipeDisk()
@@ -310,7 +312,7 @@ func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
 					require.NoError(c, added[0].SetDraining(c.newContext(), founders[index].getID(), true))
 				}
 				time.Sleep(30 * time.Second)
-				require.Contains(c, added[0].getRecord().MetadataGroup.Voters, added[0].getID())
+				require.Contains(c, added[0].Bootstrap.GetRecord().MetadataGroup.Voters, added[0].getID())
 				c.crashNodes(added...)
 				rollBackFounders()
 				c.restoreNodes(founders...)
@@ -328,7 +330,7 @@ func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
 				}
 				c.requireProgress(founders...)
 				for _, node := range added {
-					require.ErrorIs(c, c.waitForExit(node), errOtherIncarnation)
+					require.ErrorIs(c, c.waitForExit(node), bootstrap.ErrOtherIncarnation)
 				}
 			})
 		})

@@ -13,19 +13,6 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// rediscoveryJitterPerNode is state.RetryJitterPerNode for discovery rounds.
-const rediscoveryJitterPerNode = 40 * time.Millisecond
-
-// Methods that every node serves.
-var (
-	discoverMethod = transport.Method[discoverRequest, discoverResponse]{Name: "metadata.Discover", IsDiscovery: true}
-	// identifyMethod has no effect on the receiver if its request is empty.
-	identifyMethod = transport.Method[discoverRequest, discoverResponse]{
-		Name: discoverMethod.Name, IsAnonymous: true, IsDiscovery: true,
-	}
-	snapshotMethod = transport.Method[transport.Empty, snapshotResponse]{Name: "metadata.Snapshot", IsDiscovery: true}
-)
-
 // Methods that the leader serves.
 var (
 	// The response of heartbeatMethod tells a node of its removal.
@@ -38,38 +25,6 @@ var (
 		Name: "metadata.Counters", ExtraHoldTime: barrierTimeout,
 	}
 )
-
-type discoverRequest struct {
-	// Node and Address are the caller's. ClusterID and Version are those of its record, or zero.
-	Node               model.NodeID
-	Address            string
-	ClusterID, Version uint64
-	moveStatus
-	// CopyVersion is discoverResponse.CopyVersion of the caller.
-	CopyVersion uint64 `cbor:",omitempty"`
-}
-
-type discoverResponse struct {
-	Self state.Member
-	// LatestFormat is the latest format version that the node reads.
-	LatestFormat model.FormatVersion
-	// Record is nil if the node belongs to no cluster.
-	Record *clusterRecord
-	// IncarnationID is read through getIncarnationID.
-	IncarnationID uint64 `cbor:"InstanceID"`
-	HasLeader     bool
-	moveStatus
-	// Seeds is set for a caller that waits to move, and Announcements for one with a record.
-	Seeds         []string                      `cbor:",omitempty"`
-	Announcements map[model.NodeID]announcement `cbor:",omitempty"`
-	// CopyVersion is the Version of the response to stateCopyMethod.
-	CopyVersion uint64 `cbor:",omitempty"`
-
-	// calledAddress is set by the caller.
-	calledAddress string
-}
-
-type snapshotResponse struct{ Snapshot []byte }
 
 type heartbeatResponse struct {
 	consensus.Redirect
@@ -139,9 +94,6 @@ func handleOnLeader[Request, Response any, Pointer consensus.LeaderResponse[Resp
 }
 
 func (s *Service) registerHandlers() {
-	discoverMethod.Handle(s.config.Transport, s.handleDiscover)
-	createMethod.Handle(s.config.Transport, s.handleCreate)
-	prepareCreationMethod.Handle(s.config.Transport, s.prepareCreation)
 	clock.PingMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*clock.Ping, error) {
 		response := &clock.Ping{
 			Process: s.config.Self.Process, Version: s.GetState().Version, Counters: s.getNodeStatus().Counters,
@@ -150,12 +102,7 @@ func (s *Service) registerHandlers() {
 		s.Clock.AddReadings(response)
 		return response, nil
 	})
-	snapshotMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*snapshotResponse, error) {
-		return &snapshotResponse{Snapshot: state.EncodeSnapshot(s.GetState())}, nil
-	})
-	stateCopyMethod.Handle(s.config.Transport, func(context.Context, *transport.Empty) (*stateCopy, error) {
-		return s.getStartCopy(), nil
-	})
+	s.Bootstrap.RegisterHandlers()
 	handleOnLeader(s, heartbeatMethod, (*leader).handleHeartbeat)
 	handleOnLeader(s, operationMethod, (*leader).handleOperation)
 	handleOnLeader(s, statusMethod, requireQuorum((*leader).handleStatus))

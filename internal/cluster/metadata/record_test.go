@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/platform/host"
 )
 
@@ -26,26 +27,26 @@ func TestFlippedBitNeverChangesTheRecordOrTheLocation(t *testing.T) {
 				visit()
 			}
 		}
-		files := node.getDirectory()
-		expected, err := files.readRecord()
+		files := node.config.GetDirectory()
+		expected, err := files.ReadRecord()
 		require.NoError(c, err)
 		require.NotNil(c, expected)
 		visitFlippedBits(recordPath, func() {
-			if record, err := files.readRecord(); !errors.Is(err, errDamagedFile) {
+			if record, err := files.ReadRecord(); !errors.Is(err, bootstrap.ErrDamagedFile) {
 				require.NoError(c, err)
 				require.Equal(c, expected, record)
 			}
 		})
 
-		readLocation := func() location {
-			stored, _, err := files.readLocation(expected, node.getID())
+		readLocation := func() bootstrap.Location {
+			stored, _, err := files.ReadLocation(expected, node.getID())
 			require.NoError(c, err)
 			return stored
 		}
 		original := readLocation()
 		require.NoError(c, host.WriteFile(disk, locationPath, nil))
-		locations := []location{original, readLocation()}
-		require.NoError(c, files.writeLocation(original))
+		locations := []bootstrap.Location{original, readLocation()}
+		require.NoError(c, files.WriteLocation(original))
 		visitFlippedBits(locationPath, func() { require.Contains(c, locations, readLocation()) })
 	})
 }

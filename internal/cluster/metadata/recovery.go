@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
@@ -21,11 +22,8 @@ import (
 )
 
 const (
-	// recoveryVersionGap puts a recovered state above every version that a lost replica has committed.
-	recoveryVersionGap = 1 << 32
 	// recoveryStreamIDGap does the same for stream IDs, which are never reused.
 	recoveryStreamIDGap = 1 << 20
-	recoveryTimeout     = 3 * time.Second
 	lossCheckInterval   = 5 * time.Second
 	// registrationTimeout exceeds the time in which a new leader marks a silent predecessor down.
 	registrationTimeout = 8 * time.Second
@@ -33,17 +31,14 @@ const (
 
 var errNoState = errors.New("the cluster exists, but this leader has no copy of its metadata")
 
-// countRecoveries returns the number of times that recoverState has added recoveryVersionGap to version.
-func countRecoveries(version uint64) uint64 { return version / recoveryVersionGap }
-
 // prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
 func (s *Service) prepareLeadership(ctx context.Context) error {
-	current, record := s.machine.getState(), s.record.Load()
+	current, record := s.machine.getState(), s.Bootstrap.FindRecord()
 	if current.Version == 0 {
-		current = record.buildState()
+		current = record.BuildState()
 	}
 	if s.Clock.GetReading() == 0 {
-		if err := s.Clock.Start(ctx, s.locateMembers(current)); err != nil {
+		if err := s.Clock.Start(ctx, s.Bootstrap.LocateMembers(current)); err != nil {
 			return err
 		}
 	}
@@ -51,7 +46,7 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	switch {
 	// If a witness has a newer version than the first leader, every replica has an old disk.
 	case s.machine.isRecoveryNeeded(),
-		(record.Version > current.Version || s.hasNewerWitnessCopy(current)) && s.GetState().Version == 0:
+		(record.Version > current.Version || s.Bootstrap.HasNewerWitnessCopy(current)) && s.GetState().Version == 0:
 		return s.recoverState(ctx, current)
 	case current.Version != 0:
 		return nil
@@ -70,10 +65,10 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 		current = received
 	}
 	if current.Version == 0 {
-		current = s.addDiscoveredPeers(current)
+		current = s.Bootstrap.AddDiscoveredPeers(current)
 	}
 	current, err := s.fetchNewestState(ctx, current)
-	if err == nil && (current.Version == 0 && s.machine.isRecoveryNeeded() || s.hasNewerWitnessCopy(current)) {
+	if err == nil && (current.Version == 0 && s.machine.isRecoveryNeeded() || s.Bootstrap.HasNewerWitnessCopy(current)) {
 		current, err = s.recoverStateFromCopy(ctx, current)
 	}
 	if err != nil {
@@ -85,9 +80,9 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", current.Version)
 	s.Clock.AdvanceTo(clock.ConvertToReading(current.Time))
 	current = current.Clone()
-	s.getRecord().restoreLaterSettings(current)
+	s.Bootstrap.GetRecord().RestoreLaterSettings(current)
 	current.StartTerm(rand.Uint64(), true)
-	current.Version += recoveryVersionGap
+	current.Version += bootstrap.RecoveryVersionGap
 	current.LastStreamID += recoveryStreamIDGap
 	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(current)})
 }
@@ -95,7 +90,7 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 // fetchNewestState returns the newest state of the running members, or state if none is newer.
 func (s *Service) fetchNewestState(ctx context.Context, current *state.State) (*state.State, error) {
 	for {
-		pings := s.Clock.PingMembers(ctx, s.locateMembers(current).ListMembers(), recoveryTimeout)
+		pings := s.Clock.PingMembers(ctx, s.Bootstrap.LocateMembers(current).ListMembers(), bootstrap.SnapshotTimeout)
 		if len(pings) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
@@ -103,8 +98,9 @@ func (s *Service) fetchNewestState(ctx context.Context, current *state.State) (*
 		if newest.Version <= current.Version {
 			return current, nil
 		}
-		peer := s.locateMembers(current).GetPeer(newest.Process.Node)
-		response, err := snapshotMethod.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, peer, &transport.Empty{})
+		peer := s.Bootstrap.LocateMembers(current).GetPeer(newest.Process.Node)
+		response, err := bootstrap.SnapshotMethod.CallWithTimeout(ctx, bootstrap.SnapshotTimeout, s.config.Transport, peer,
+			&transport.Empty{})
 		if err != nil {
 			return nil, err
 		}
@@ -120,14 +116,14 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 	if err := s.checkClientWaiting(ctx); err != nil {
 		return err
 	}
-	if s.getMoveStatus().IsWaiting {
+	if s.Bootstrap.GetMoveStatus().IsWaiting {
 		return fmt.Errorf("%w: this node has moved and cannot join yet: see its log, or use another node",
 			control.ErrRejected)
 	}
-	if s.record.Load() != nil && !s.hasLeaderContact() {
-		s.runDiscoveryRound(ctx) // It finds the members that have just moved.
+	if s.Bootstrap.FindRecord() != nil && !s.hasLeaderContact() {
+		s.Bootstrap.RefreshAddresses(ctx)
 	}
-	moved, hasOnlyCopy := s.listAnnouncements(), s.GetState().Version == 0 && s.startCopy.Load() != nil
+	moved, hasOnlyCopy := s.Bootstrap.ListAnnouncements(), s.GetState().Version == 0 && s.Bootstrap.HasStartCopy()
 	if err := s.recoverMetadataGroup(ctx, nodes); errors.Is(err, errNodeRunning) {
 		return s.restartBlockedGroups(ctx, nodes, err)
 	} else if err != nil {
@@ -154,14 +150,14 @@ func (s *Service) DeclareLost(ctx context.Context, nodes []model.NodeID) error {
 		err = s.forceShards(ctx, current, nodes)
 	}
 	// After a restart without a metadata quorum, resumeLossRecovery finds the declaration in the record.
-	for err == nil && s.record.Load().Version < current.Version {
+	for err == nil && s.Bootstrap.FindRecord().Version < current.Version {
 		err = host.Sleep(ctx, state.RetryDelay)
 	}
 	return err
 }
 
 // waitForRegistrations gives this process and the nodes that have moved some time to join, which starts their shards.
-func (s *Service) waitForRegistrations(ctx context.Context, moved map[model.NodeID]announcement) {
+func (s *Service) waitForRegistrations(ctx context.Context, moved map[model.NodeID]bootstrap.Announcement) {
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	_ = s.waitForState(ctx, func(state *state.State) bool { // The caller reports a node that is still missing.
@@ -169,7 +165,7 @@ func (s *Service) waitForRegistrations(ctx context.Context, moved map[model.Node
 	})
 }
 
-func hasAddresses(state *state.State, moved map[model.NodeID]announcement) bool {
+func hasAddresses(state *state.State, moved map[model.NodeID]bootstrap.Announcement) bool {
 	for node, entry := range moved {
 		if member := state.Members[node]; member != nil && member.Address != entry.Address {
 			return false
@@ -193,12 +189,12 @@ func (s *Service) forceShards(ctx context.Context, current *state.State, lost []
 
 // recoverMetadataGroup checks that lost are not running, and lets the metadata group continue without them.
 func (s *Service) recoverMetadataGroup(ctx context.Context, lost []model.NodeID) error {
-	current, record, hasState := s.getStoredState(), s.getRecord(), s.GetState().Version != 0
+	current, record, hasState := s.Bootstrap.GetStoredState(), s.Bootstrap.GetRecord(), s.GetState().Version != 0
 	if err := s.checkDeclaration(ctx, current, lost); err != nil {
 		return err
 	}
 	if !hasState && record.Version > current.Version {
-		current = record.buildState()
+		current = record.BuildState()
 	}
 	startVersion := s.GetState().Version
 	current, err := s.substituteStateCopy(ctx, current, lost)
@@ -234,9 +230,9 @@ func (s *Service) checkDeclaration(ctx context.Context, state *state.State, lost
 func (s *Service) resumeLossRecovery(ctx context.Context) error {
 	var wasBlocked map[consensus.GroupID]bool
 	for host.Sleep(ctx, lossCheckInterval) == nil {
-		state := s.GetLastKnownState()
-		if record := s.record.Load(); record.Version > state.Version {
-			state = record.buildState()
+		state := s.Bootstrap.GetLastKnownState()
+		if record := s.Bootstrap.FindRecord(); record.Version > state.Version {
+			state = record.BuildState()
 		}
 		statuses, isBlocked := s.config.Consensus.ListStatuses(), map[consensus.GroupID]bool{}
 		for id, group := range state.IterateGroups {
@@ -287,29 +283,12 @@ func listBlockingNodes(current *state.State, group *state.Group, status consensu
 	return lost
 }
 
-// GetLastKnownState is GetState for a node that may be unable to join because the cluster has no
-// quorum. The result may be stale, or list only the members of the metadata group, or be empty.
-// It has the addresses that members have announced but could not register.
-func (s *Service) GetLastKnownState() *state.State { return s.locateMembers(s.getStoredState()) }
-
-// getStoredState is GetLastKnownState with the registered addresses.
-func (s *Service) getStoredState() *state.State {
-	if state := s.GetState(); state.Version != 0 {
-		return state
-	}
-	state, record := s.machine.getState(), s.record.Load()
-	if state.Version == 0 && record != nil {
-		return record.buildState()
-	}
-	return state
-}
-
 func (s *Service) checkNodesLost(ctx context.Context, current *state.State, nodes []model.NodeID) error {
 	if len(nodes) == 0 {
 		return errors.New("no node is named")
 	}
 	members := current.LookUpMembers(nodes)
-	for node, entry := range s.listAnnouncements() {
+	for node, entry := range s.Bootstrap.ListAnnouncements() {
 		if slices.Contains(nodes, node) {
 			members = append(members, &state.Member{Process: model.Process{Node: node}, Address: entry.Address})
 		}
@@ -333,7 +312,7 @@ func (s *Service) forceGroup(
 	ctx context.Context, current *state.State, id consensus.GroupID, group *state.Group, lost []model.NodeID,
 ) error {
 	isLost := func(node model.NodeID) bool { return slices.Contains(lost, node) }
-	current = s.locateMembers(current)
+	current = s.Bootstrap.LocateMembers(current)
 	members := current.LookUpMembers(group.ListNodes())
 	survivorCount := len(slices.DeleteFunc(slices.Clone(group.Voters), isLost))
 	switch {
@@ -344,7 +323,7 @@ func (s *Service) forceGroup(
 	case survivorCount == 0:
 		members = slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool { return member.IsDown })
 	}
-	if pending := slices.DeleteFunc(s.newWitnessLister(s.getRecord())(), isLost); len(pending) > 0 {
+	if pending := slices.DeleteFunc(s.Bootstrap.NewWitnessLister(s.Bootstrap.GetRecord())(), isLost); len(pending) > 0 {
 		return fmt.Errorf("nodes %v may know a newer metadata group, do not respond, and are not declared lost", pending)
 	}
 	survivors := slices.DeleteFunc(listPeers(members), func(peer consensus.Peer) bool { return isLost(peer.Node) })

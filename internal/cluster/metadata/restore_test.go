@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/simhost"
@@ -24,7 +25,7 @@ func (c *testCluster) replaceFounderAndRollBack() (founders, added []*testNode) 
 	time.Sleep(30 * time.Second)
 	c.crashNodes(founders[2])
 	require.NoError(c, added[0].DeclareLost(c.newContext(), []model.NodeID{"node2"}))
-	time.Sleep(2 * rediscoveryInterval)
+	time.Sleep(2 * bootstrap.RediscoveryInterval)
 	c.crashNodes(added...)
 	rollBackFounders()
 	return founders, added
@@ -45,7 +46,7 @@ func TestLaterNodesThatStartFirstDoNotUndoARestore(t *testing.T) {
 						time.Sleep(delay)
 					}
 					for _, node := range added {
-						require.ErrorIs(c, c.waitForExit(node), errOtherIncarnation)
+						require.ErrorIs(c, c.waitForExit(node), bootstrap.ErrOtherIncarnation)
 					}
 					c.requireProgress(founders...)
 					require.Empty(c, founders[0].GetState().Removed)
@@ -79,7 +80,8 @@ func TestDeclareLostSucceedsOnEachSurvivorOfAPowerLoss(t *testing.T) {
 			t.Parallel()
 			runMoveTest(t, 5, func(c *testCluster, nodes []*testNode) {
 				// The surviving voter's stored record must be newer than those of the other survivors.
-				require.NoError(c, nodes[2].getDirectory().writeRecord(nodes[2].record.Load(), nodes[2].getIncarnationID()))
+				require.NoError(c, nodes[2].config.GetDirectory().WriteRecord(nodes[2].Bootstrap.FindRecord(),
+					nodes[2].Bootstrap.GetIncarnationID()))
 				c.crashNodes(nodes...)
 				startWithoutWaiting(nodes[2:]...)
 				time.Sleep(20 * time.Second)
@@ -100,7 +102,7 @@ func TestDeclareLostOnALaterNodeDoesNotUndoARestore(t *testing.T) {
 		require.Error(c, added[0].DeclareLost(c.newContext(), []model.NodeID{"node0"}))
 		time.Sleep(10 * time.Second)
 		startWithoutWaiting(founders[1:]...)
-		require.ErrorIs(c, c.waitForExit(added[0]), errOtherIncarnation)
+		require.ErrorIs(c, c.waitForExit(added[0]), bootstrap.ErrOtherIncarnation)
 		c.requireProgress(founders...)
 		require.Empty(c, founders[0].GetState().Removed)
 	})
@@ -115,7 +117,7 @@ func TestDeclareLostOfAnUnknownNodeRemovesNoNode(t *testing.T) {
 		for _, lost := range [][]model.NodeID{{"node0", "nodel"}, {"node0", "node1", "node3"}} {
 			require.Error(c, nodes[4].DeclareLost(c.newContext(), lost))
 			time.Sleep(5 * time.Second)
-			require.Empty(c, nodes[4].GetLastKnownState().Removed, lost)
+			require.Empty(c, nodes[4].Bootstrap.GetLastKnownState().Removed, lost)
 		}
 	})
 }
@@ -149,7 +151,7 @@ func TestVoterThatWasDownDuringTheBackupDoesNotUndoARestore(t *testing.T) {
 		startWithoutWaiting(nodes[:2]...)
 		time.Sleep(5 * time.Second)
 		nodes[2].start()
-		require.ErrorIs(c, c.waitForExit(nodes[2]), errOtherIncarnation)
+		require.ErrorIs(c, c.waitForExit(nodes[2]), bootstrap.ErrOtherIncarnation)
 		c.crashNodes(nodes[2])
 		nodes[2].wipeDisk()
 		c.startNodes(nodes[2])
@@ -175,7 +177,7 @@ func TestRestoreCanBeRepeatedUntilTheNodeHasJoined(t *testing.T) {
 	runMoveTest(t, 3, func(c *testCluster, nodes []*testNode) {
 		restoreNode := func(node *testNode, name string) error {
 			defer node.server.Crash()
-			return RestoreDirectory(node.server.Start().Disk, "/data", node.getID(), name)
+			return bootstrap.RestoreDirectory(node.server.Start().Disk, "/data", node.getID(), name)
 		}
 		c.crashNodes(nodes...)
 		require.NoError(c, restoreNode(nodes[0], "mistyped"))
@@ -197,13 +199,13 @@ func TestNodeWithTheSeedsOfAnotherIncarnationExitsAndKeepsItsOwn(t *testing.T) {
 		drill := c.restoreCopies(nodes...)
 		c.startNodes(drill...)
 		for _, pair := range [][2]*testNode{{nodes[3], drill[3]}, {drill[3], nodes[3]}} {
-			node, id, seeds := pair[0], pair[0].getIncarnationID(), pair[0].seeds
+			node, id, seeds := pair[0], pair[0].Bootstrap.GetIncarnationID(), pair[0].seeds
 			c.crashNodes(node)
 			node.seeds = pair[1].seeds
 			node.start()
-			require.ErrorIs(c, c.waitForExit(node), errOtherIncarnation)
+			require.ErrorIs(c, c.waitForExit(node), bootstrap.ErrOtherIncarnation)
 			c.setSeeds(seeds, node)
-			require.Equal(c, id, node.getIncarnationID())
+			require.Equal(c, id, node.Bootstrap.GetIncarnationID())
 		}
 	})
 }
@@ -218,7 +220,7 @@ func TestLaterNodeThatRunsDuringARestoreExits(t *testing.T) {
 		rollBackFounders()
 		c.restoreNodes(founders...)
 		c.startNodes(founders...)
-		require.ErrorIs(c, c.waitForExit(added), errOtherIncarnation)
+		require.ErrorIs(c, c.waitForExit(added), bootstrap.ErrOtherIncarnation)
 		require.Len(c, founders[0].GetState().Members, 3)
 	})
 }
@@ -235,7 +237,7 @@ func TestCopiesThatAreNotRestoredFormNoCluster(t *testing.T) {
 		startWithoutWaiting(copies...)
 		time.Sleep(time.Minute)
 		for _, copied := range copies {
-			require.Equal(c, phaseMoving, copied.getPhase())
+			require.Equal(c, bootstrap.PhaseMoving, copied.Bootstrap.GetPhase())
 		}
 		c.crashNodes(copies...)
 		c.restoreNodes(copies...)
@@ -252,8 +254,8 @@ func TestEmptyNodeJoinsNoIncarnationWhileItsSeedsDisagree(t *testing.T) {
 		startWithoutWaiting(nodes...)
 		c.requireNoCluster(nodes[2])
 		c.crashNodes(nodes[0])
-		c.waitUntil("the empty node has a record", func() bool { return nodes[2].record.Load() != nil })
-		require.Equal(c, nodes[1].getIncarnationID(), nodes[2].getIncarnationID())
+		c.waitUntil("the empty node has a record", func() bool { return nodes[2].Bootstrap.FindRecord() != nil })
+		require.Equal(c, nodes[1].Bootstrap.GetIncarnationID(), nodes[2].Bootstrap.GetIncarnationID())
 	})
 }
 
@@ -263,15 +265,15 @@ func TestForkOfFormatVersion5KeepsItsIncarnation(t *testing.T) {
 		const forkID = 12345
 		for _, node := range nodes {
 			node.stop()
-			files, stored := node.getDirectory(), map[string]any{"InstanceID": forkID, "Address": node.self.Address}
-			require.NoError(c, files.writeRecord(node.record.Load(), 0))
-			require.NoError(c, files.writeValue(locationFileName, model.FormatVersion5, stored))
-			require.NoError(c, files.writeValue(forkFileName, model.FormatVersion5, stored))
+			files, stored := node.config.GetDirectory(), map[string]any{"InstanceID": forkID, "Address": node.self.Address}
+			require.NoError(c, files.WriteRecord(node.Bootstrap.FindRecord(), 0))
+			require.NoError(c, files.WriteValue(bootstrap.LocationFileName, model.FormatVersion5, stored))
+			require.NoError(c, files.WriteValue(bootstrap.ForkFileName, model.FormatVersion5, stored))
 		}
 		c.removeLocations(nodes[1:]...)
 		c.crashNodes(nodes[0])
 		c.startNodes(nodes...)
 		c.requireOneCluster(nodes...)
-		require.EqualValues(c, forkID, nodes[0].getIncarnationID())
+		require.EqualValues(c, forkID, nodes[0].Bootstrap.GetIncarnationID())
 	})
 }

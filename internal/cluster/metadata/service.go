@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/refusals"
@@ -20,22 +21,18 @@ import (
 	"flowdedup/internal/platform/notify"
 )
 
-var (
-	errUnlistedDirectory = errors.New("the cluster runs from disks that are older than this node's last join, so the " +
-		"node keeps its data directory: empty it to add the node again")
-	errOutdatedGroup = errors.New("this node has followed a metadata group that has restarted from old disks: restart it")
-)
-
 // Service is a node's membership in the cluster. It implements StreamCatalog.
 type Service struct {
-	config Config
+	config bootstrap.Config
 	// Clock has this node's cluster time.
 	Clock *clock.Clock
 	// Refusals records when this node has refused spans.
 	Refusals *refusals.Recorder
-	machine  *machine
-	group    *consensus.Group
-	client   *consensus.Client
+	// Bootstrap binds the data directory to the cluster.
+	Bootstrap *bootstrap.Node
+	machine   *machine
+	group     *consensus.Group
+	client    *consensus.Client
 	// leader is set while this node leads the metadata group.
 	leader atomic.Pointer[leader]
 	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
@@ -46,41 +43,7 @@ type Service struct {
 	// removed is closed before Run returns ErrRemoved.
 	removed chan struct{}
 
-	phase atomic.Int32
-	// record is nil until the node belongs to a cluster.
-	record atomic.Pointer[clusterRecord]
-	// startCopy is the file stateCopyFileName as of the start, until this process replaces it, or nil.
-	startCopy atomic.Pointer[stateCopy]
-	// witnessCopyVersion is the highest CopyVersion in the discovery messages of this cluster.
-	witnessCopyVersion atomic.Uint64
-	// hasDamagedRecord is true if the directory belongs to a cluster although record was nil at the start.
-	hasDamagedRecord bool
-	// adoptionMutex orders the first assignment of record with the answers to a creator.
-	adoptionMutex    sync.Mutex
-	preparationCount atomic.Uint64
-	// isBound is closed at that assignment.
-	isBound chan struct{}
-	// isCreating is true while handleCreate runs.
-	isCreating atomic.Bool
-	// lastCallerAddress is that of the last discovery caller that belongs to a cluster.
-	lastCallerAddress atomic.Pointer[string]
-	// startLocation is where the data directory had last joined when this process started.
-	startLocation location
-	// joinedLocation is the location that this process has stored when it joined.
-	joinedLocation location
-	// replacedRunID is added to location.ReplacedRunIDs at the join. It belongs to followLeader.
-	replacedRunID uint64
-	// confirmedVersion belongs to checkUnlistedDirectory.
-	confirmedVersion uint64
-	announcements    announcementTable
-	// newerRecordAddress is that of the last discovery caller with a newer record. It leads a node with an
-	// old or empty disk to the cluster after all of its seeds and recorded peers have been removed.
-	newerRecordAddress atomic.Pointer[string]
-	// witnessVersions maps a model.NodeID to the lowest record version that the node has reported to this process.
-	witnessVersions sync.Map
-	// discoveredAddresses maps a model.NodeID to the last address that the node has given in a discovery call.
-	discoveredAddresses sync.Map
-	liveAddresses       atomic.Pointer[addressSet]
+	liveAddresses atomic.Pointer[addressSet]
 	// unreachablePeers is nil or the value of Heartbeat.UnreachablePeers.
 	unreachablePeers atomic.Pointer[[]model.NodeID]
 	// schedulingDelay is the value of NodeStatus.SchedulingDelay.
@@ -89,7 +52,6 @@ type Service struct {
 	// updateMutex serializes the writers of view.
 	updateMutex sync.Mutex
 	view        atomic.Pointer[stateView]
-	history     processHistory
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
 	// isClockDisputed is true if the last heartbeat's reading has contradicted this process's clock.
@@ -106,11 +68,11 @@ type stateView struct {
 }
 
 // New validates config, opens the metadata group and registers the peer methods.
-func New(config Config) (*Service, error) {
+func New(config bootstrap.Config) (*Service, error) {
 	if len(config.Seeds) == 0 {
 		return nil, errors.New("no seed address is given")
 	}
-	if _, err := config.buildConfiguration(); err != nil {
+	if _, err := config.BuildConfiguration(); err != nil {
 		return nil, err
 	}
 	config.Self.Options = &state.Options{
@@ -119,7 +81,7 @@ func New(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, machine: newMachine(),
-		joined: make(chan struct{}), removed: make(chan struct{}), isBound: make(chan struct{}),
+		joined: make(chan struct{}), removed: make(chan struct{}),
 	}
 	s.Clock = clock.New(clock.Config{
 		Source: config.Host.Clock, Self: &s.config.Self, Transport: config.Transport, Logger: config.Logger,
@@ -127,18 +89,17 @@ func New(config Config) (*Service, error) {
 		ConfirmGap: func(checkedAt time.Duration) { s.Refusals.ConfirmGap(checkedAt) },
 	})
 	s.Refusals = refusals.NewRecorder(s.Clock, s.GetState)
-	s.announcements.entries = map[model.NodeID]announcement{}
 	s.view.Store(&stateView{state: &state.State{}, replaced: make(chan struct{})})
-	if err := s.loadDirectory(); err != nil {
+	var err error
+	if s.Bootstrap, err = bootstrap.Open(&s.config, s.describeMembership()); err != nil {
 		return nil, err
 	}
-	s.loadStateCopy()
-	s.client = consensus.NewClient(config.Transport, s.listLeaderAddresses)
+	s.client = consensus.NewClient(config.Transport, s.Bootstrap.ListLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
 		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * state.RetryJitterPerNode
 	}
 	config.Consensus.SetPlacement(consensus.MetadataGroup, consensus.Placement{
-		ListPendingWitnesses: s.newWitnessLister(&clusterRecord{}),
+		ListPendingWitnesses: s.Bootstrap.NewWitnessLister(&bootstrap.Record{}),
 	})
 	config.Transport.EnableCallerCheck(transport.Caller(config.Self.GetReplica()), func(caller transport.Caller) bool {
 		return slices.Contains(s.GetState().Removed, state.Replica(caller))
@@ -150,18 +111,26 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
+func (s *Service) describeMembership() bootstrap.Membership {
+	return bootstrap.Membership{
+		GetState: s.GetState, GetReplicaState: s.machine.getState, GetTime: s.GetTime, GetContactTime: s.contactAt.Load,
+		HasLeaderContact: s.hasLeaderContact, HasLease: s.HasLease, SendOperation: s.sendOperation,
+		IsLeader: func() bool { return s.leader.Load() != nil },
+	}
+}
+
 // Run joins the cluster and follows the metadata until ctx ends, then returns nil.
 // Config.Consensus and Config.Transport must run until it has returned.
 func (s *Service) Run(ctx context.Context) error {
-	err := s.runDiscovery(ctx)
+	err := s.Bootstrap.RunDiscovery(ctx)
 	if err == nil {
 		err = s.runMembership(ctx)
 	}
-	s.storeExitLocation(err)
+	s.Bootstrap.StoreExitLocation(err)
 	if errors.Is(err, state.ErrRemoved) {
 		close(s.removed)
 	}
-	s.fetchExcludingState(ctx, err)
+	s.Bootstrap.FetchExcludingState(ctx, err)
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -176,8 +145,8 @@ func (s *Service) runMembership(ctx context.Context) error {
 		s.Clock.Poll(leaderContext)
 		return nil
 	})
-	tasks.Go(func() error { return s.maintainRecord(ctx) })
-	tasks.Go(func() error { return s.maintainStateCopy(ctx) })
+	tasks.Go(func() error { return s.Bootstrap.MaintainRecord(ctx) })
+	tasks.Go(func() error { return s.Bootstrap.MaintainStateCopy(ctx) })
 	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
 	tasks.Go(func() error {
 		if s.WaitUntilJoined(ctx) == nil {
@@ -270,9 +239,7 @@ func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
 	if err != nil || state == previous.state {
 		return err
 	}
-	if state.IsRegistered(s.config.Self.Process) {
-		s.history.recordState(state)
-	}
+	s.Bootstrap.RecordState(state)
 	s.declarePlacements(state)
 	s.view.Store(&stateView{state: state, replaced: make(chan struct{})})
 	close(previous.replaced)

@@ -23,7 +23,7 @@ func TestCreationNeedsAllFounders(t *testing.T) {
 			c.nodes[index].start()
 		}
 		time.Sleep(time.Minute)
-		require.Nil(c, c.nodes[0].record.Load())
+		require.Nil(c, c.nodes[0].Bootstrap.FindRecord())
 		c.startNodes(c.nodes[2])
 		c.waitUntil("all nodes have joined", func() bool { return len(c.nodes[3].GetState().Members) == 4 })
 	})
@@ -39,7 +39,7 @@ func TestEmptiedFoundersDoNotCreateSecondCluster(t *testing.T) {
 		c.nodes[0].wipeDisk()
 		c.nodes[0].start()
 		time.Sleep(time.Minute)
-		require.Nil(c, c.nodes[0].record.Load())
+		require.Nil(c, c.nodes[0].Bootstrap.FindRecord())
 		c.startNodes(c.nodes[1:]...)
 		require.NoError(c, c.nodes[0].WaitUntilJoined(c.newContext()))
 		require.Equal(c, stream, c.nodes[0].GetState().Streams[stream.ID])

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/cluster/state"
@@ -38,13 +39,13 @@ func (c *testCluster) restartSurvivors(survivors ...*testNode) {
 func (c *testCluster) recoverFromStaleCopy(
 	survivors []*testNode, lost []model.NodeID, runCommand func() error,
 ) *state.State {
-	stale, err := host.ReadFile(survivors[0].config.Host.Disk, survivors[0].getStateCopyPath())
+	stale, err := host.ReadFile(survivors[0].config.Host.Disk, survivors[0].config.GetStateCopyPath())
 	require.NoError(c, err)
 	require.NoError(c, runCommand())
 	time.Sleep(2 * time.Second)
 	for _, node := range survivors {
 		node.stop()
-		require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), stale))
+		require.NoError(c, host.WriteFile(node.config.Host.Disk, node.config.GetStateCopyPath(), stale))
 	}
 	c.restartSurvivors(survivors...)
 	require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
@@ -156,7 +157,7 @@ func TestDamagedCopiesAreNotUsed(t *testing.T) {
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		for _, node := range survivors {
 			node.stop()
-			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), []byte("damaged")))
+			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.config.GetStateCopyPath(), []byte("damaged")))
 		}
 		c.restartSurvivors(survivors...)
 		require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), lost), "no copy of the metadata")
@@ -171,7 +172,7 @@ func (c *testCluster) migrateWithoutLastNode() {
 	c.stopAtFormatVersion(model.FormatVersion4)
 	for _, node := range c.nodes[state.GroupSize:] {
 		disk := node.config.Host.Disk
-		require.NoError(c, disk.Remove(node.getStateCopyPath())) // Format version 4 has no such file.
+		require.NoError(c, disk.Remove(node.config.GetStateCopyPath())) // Format version 4 has no such file.
 		require.NoError(c, host.SyncDirectory(disk, node.config.Directory))
 	}
 	c.startNodes(c.nodes...)
@@ -228,7 +229,7 @@ func TestStaleReplicaRestoresNoEarlierRetention(t *testing.T) {
 			for _, node := range survivors {
 				node.stop()
 				if !hasCopies {
-					require.NoError(c, host.WriteFile(node.config.Host.Disk, node.getStateCopyPath(), []byte("damaged")))
+					require.NoError(c, host.WriteFile(node.config.Host.Disk, node.config.GetStateCopyPath(), []byte("damaged")))
 				}
 			}
 			c.restartSurvivors(c.nodes[2:]...)
@@ -248,7 +249,7 @@ func TestRestartOrRestoreOfAllNodesUsesNoCopy(t *testing.T) {
 			time.Sleep(time.Minute)
 			state := c.nodes[0].GetState()
 			require.Empty(c, state.Losses)
-			require.Zero(c, countRecoveries(state.Version))
+			require.Zero(c, bootstrap.CountRecoveries(state.Version))
 			c.crashNodes(c.nodes...)
 			restoreDisks()
 		}

@@ -13,7 +13,7 @@ const routeCheckJitterPerNode = 2 * time.Millisecond
 // ListIntermediaries implements transport.Topology with the live nodes of the metadata group, the leader last. They
 // are sufficient with one failed machine: if it reaches none of them, it is marked down and its work moves.
 func (s *Service) ListIntermediaries(address string) []string {
-	current := s.GetLastKnownState()
+	current := s.Bootstrap.GetLastKnownState()
 	members := current.LookUpMembers(current.MetadataGroup.ListNodes())
 	// A node that cannot reach the leader does not learn that a node of the metadata group is up again.
 	if !slices.Contains(state.ListAddresses(members), address) && !s.isLiveAddress(current, address) {

@@ -11,16 +11,6 @@ import (
 // A node reads the metadata of format versions 3 and 4, but never runs at them: a leader migrates such a state before
 // it answers a heartbeat, and a node starts its pipeline only with a state that a heartbeat has returned.
 
-// excludeEarlierReleases takes the format version of the node's clusterRecord. A cluster that has restarted elects no
-// leader until every member that was up has answered, so the migration waits until the last earlier release is gone.
-func (s *Service) excludeEarlierReleases(version model.FormatVersion) {
-	s.config.Transport.SetFormatVersion(version)
-	if version < model.FormatVersion5 {
-		s.config.Logger.Warn("the cluster needs a migration, and this node refuses peers of earlier releases: "+
-			"stop every node, then start each with this release", "format_version", version)
-	}
-}
-
 // migrateState raises a committed state of format version 3 or 4 to the latest version, in one entry. That is a
 // snapshot, because replicas of different releases can have dropped different fields.
 func (s *Service) migrateState(ctx context.Context) error {
@@ -31,7 +21,7 @@ func (s *Service) migrateState(ctx context.Context) error {
 	s.config.Logger.Info("migrating the cluster", "from_format_version", base.FormatVersion,
 		"to_format_version", model.LatestFormatVersion)
 	return s.proposeEntry(ctx,
-		&entry{Delta: state.EncodeSnapshot(control.BuildMigratedState(base, s.getRecord().Version4Expiry))})
+		&entry{Delta: state.EncodeSnapshot(control.BuildMigratedState(base, s.Bootstrap.GetRecord().Version4Expiry))})
 }
 
 // encodeStoredSnapshot is EncodeSnapshot for the row that every replica derives itself. Before format version 5 that

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
 )
@@ -15,9 +15,9 @@ import (
 const joinTimeout = 5 * time.Second
 
 func (s *server) createCluster(request *http.Request, output *query.ResponseStream) error {
-	err := s.config.Metadata.CreateCluster(request.Context())
+	err := s.config.Bootstrap.CreateCluster(request.Context())
 	switch {
-	case errors.Is(err, metadata.ErrClusterExists):
+	case errors.Is(err, bootstrap.ErrClusterExists):
 		return query.NewError(http.StatusConflict, "%v", err)
 	case err != nil:
 		return query.NewError(query.GetStatusCode(err), "%v", err)

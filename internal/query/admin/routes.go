@@ -21,7 +21,6 @@ import (
 // Metadata is the part of metadata.Service that this package uses.
 type Metadata interface {
 	query.Metadata
-	GetLastKnownState() *state.State
 	GetClusterStatus(ctx context.Context) (*state.ClusterStatus, error)
 	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.BlockedGroup
 	SetLimits(ctx context.Context, limits model.Limits) error
@@ -29,15 +28,21 @@ type Metadata interface {
 	SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
-	CreateCluster(ctx context.Context) error
 	WaitUntilJoined(ctx context.Context) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
+}
+
+// Bootstrap is the part of bootstrap.Node that this package uses.
+type Bootstrap interface {
+	GetLastKnownState() *state.State
+	CreateCluster(ctx context.Context) error
 }
 
 // Config holds the dependencies of the routes.
 type Config struct {
 	Node      model.NodeID
 	Metadata  Metadata
+	Bootstrap Bootstrap
 	Transport *transport.Transport
 	// GetDiskShortage returns state.NodeStatus.DiskShortage of this node.
 	GetDiskShortage func() string

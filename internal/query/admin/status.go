@@ -29,12 +29,12 @@ func (s *server) isLeaderServingReads(ctx context.Context) bool {
 
 func (s *server) serveStatus(request *http.Request, output *query.ResponseStream) error {
 	status := &api.Status{Node: s.config.Node, Nodes: []api.Node{}, Problems: []api.Problem{}, Notices: []api.Problem{}}
-	if len(s.config.Metadata.GetLastKnownState().Members) == 0 {
+	if len(s.config.Bootstrap.GetLastKnownState().Members) == 0 {
 		diagnoseMissingCluster(status, request.Host)
 		return output.AppendJSON(status)
 	}
 	cluster, err := s.config.Metadata.GetClusterStatus(request.Context())
-	state := s.config.Metadata.GetLastKnownState()
+	state := s.config.Bootstrap.GetLastKnownState()
 	status.FormatVersion = state.FormatVersion
 	if err != nil {
 		hasLeader := make(chan bool, 1)

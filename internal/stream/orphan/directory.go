@@ -1,5 +1,5 @@
 // Package orphan returns to a cluster the requests that a node has acknowledged outside the cluster's history. See
-// metadata.Exclusion. The node moves their logs to a directory of their own, and resends them like a retrying client.
+// bootstrap.Exclusion. The node moves their logs to a directory of their own, and resends them like a retrying client.
 package orphan
 
 import (
@@ -9,12 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/stream/epochlog"
 )
 
-// Directory holds the logs that have yet to be resent, and their metadata.Exclusion.
+// Directory holds the logs that have yet to be resent, and their bootstrap.Exclusion.
 type Directory struct {
 	Disk vfs.FS
 	Path string
@@ -23,7 +23,7 @@ type Directory struct {
 func (d Directory) getExclusionPath() string { return d.Disk.PathJoin(d.Path, "exclusion.json") }
 
 // loadExclusion returns fs.ErrNotExist if there is nothing to resend.
-func (d Directory) loadExclusion() (exclusion metadata.Exclusion, err error) {
+func (d Directory) loadExclusion() (exclusion bootstrap.Exclusion, err error) {
 	data, err := host.ReadFile(d.Disk, d.getExclusionPath())
 	if err == nil {
 		err = json.Unmarshal(data, &exclusion)
@@ -35,7 +35,7 @@ func (d Directory) loadExclusion() (exclusion metadata.Exclusion, err error) {
 }
 
 // AddLogs moves the logs of exclusion out of sources, which must not be in use. After a crash, it can be repeated.
-func (d Directory) AddLogs(sources []*epochlog.Store, exclusion metadata.Exclusion) error {
+func (d Directory) AddLogs(sources []*epochlog.Store, exclusion bootstrap.Exclusion) error {
 	logs := map[epochlog.File]*epochlog.Store{}
 	for _, source := range sources {
 		files, err := source.ListFiles()

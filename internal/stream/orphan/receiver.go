@@ -15,7 +15,7 @@ var resendMethod = transport.Method[resendRequest, transport.Empty]{Name: "orpha
 
 // resendRequest has one of its fields set.
 type resendRequest struct {
-	// Loss is metadata.Exclusion.Arrivals.
+	// Loss is bootstrap.Exclusion.Arrivals.
 	Loss *model.TimeRange `cbor:",omitempty"`
 	// Spans is an ExportTraceServiceRequest.
 	Spans []byte `cbor:",omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
@@ -27,12 +28,12 @@ type RecorderConfig struct {
 	Logger                                        *slog.Logger
 }
 
-// Recorder stores the metadata.WriterHistory, which a node needs if its history turns out not to be the cluster's.
+// Recorder stores the bootstrap.WriterHistory, which a node needs if its history turns out not to be the cluster's.
 type Recorder struct {
 	RecorderConfig
 	// lock protects the remaining fields, and is held during disk operations.
 	lock    *semaphore.Weighted
-	history metadata.WriterHistory
+	history bootstrap.WriterHistory
 	isDirty bool
 }
 
@@ -42,7 +43,7 @@ func OpenRecorder(config RecorderConfig) *Recorder {
 	for _, path := range r.listHistoryPaths() {
 		data, err := host.ReadFile(r.Orphans.Disk, path)
 		if err == nil {
-			r.history, err = metadata.DecodeWriterHistory(data)
+			r.history, err = bootstrap.DecodeWriterHistory(data)
 		}
 		if err == nil {
 			break
@@ -90,7 +91,9 @@ func (r *Recorder) saveHistory() error {
 // Run records new terms until ctx ends.
 func (r *Recorder) Run(ctx context.Context, service *metadata.Service) (err error) {
 	for err == nil && host.Sleep(ctx, recordInterval) == nil {
-		err = r.updateHistory(ctx, func() bool { return r.history.RecordState(service.GetIncarnation(), r.Process) })
+		err = r.updateHistory(ctx, func() bool {
+			return r.history.RecordState(service.Bootstrap.GetIncarnation(), r.Process)
+		})
 	}
 	return err
 }
@@ -108,7 +111,9 @@ func (c Catalog) OpenStream(ctx context.Context, follower model.Process) (*state
 		return nil, err
 	}
 	r := c.Recorder
-	return stream, r.updateHistory(ctx, func() bool { return r.history.RecordState(c.GetIncarnation(), r.Process) })
+	return stream, r.updateHistory(ctx, func() bool {
+		return r.history.RecordState(c.Bootstrap.GetIncarnation(), r.Process)
+	})
 }
 
 // ReleaseLog implements stream.Config.ReleaseLog.
@@ -151,7 +156,7 @@ func findLogEnds(stores ...*epochlog.Store) (map[model.StreamID]model.Epoch, err
 
 // CollectLogs moves the logs that cluster lacks to r.Orphans, with those of processExclusion unless that is nil. It
 // reports whether cluster lacks any stream. Neither r nor the stream directory may be in use.
-func (r *Recorder) CollectLogs(cluster metadata.Incarnation, processExclusion *metadata.Exclusion) (bool, error) {
+func (r *Recorder) CollectLogs(cluster bootstrap.Incarnation, processExclusion *bootstrap.Exclusion) (bool, error) {
 	if len(r.history.Streams) == 0 && processExclusion == nil {
 		return false, nil
 	}
@@ -178,7 +183,7 @@ func (r *Recorder) CollectLogs(cluster metadata.Incarnation, processExclusion *m
 		return true, err
 	}
 	// The cluster can use the same IDs for other streams.
-	r.history.Streams = slices.DeleteFunc(r.history.Streams, func(stream *metadata.WrittenStream) bool {
+	r.history.Streams = slices.DeleteFunc(r.history.Streams, func(stream *bootstrap.WrittenStream) bool {
 		return slices.Contains(exclusion.Streams, stream.ID)
 	})
 	return true, r.saveHistory()

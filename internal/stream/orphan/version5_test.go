@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/cluster/metadata"
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -31,8 +31,8 @@ func openRetainingRecorder(t *testing.T) (*Recorder, vfs.FS) {
 
 func TestRetainedLogsAreCollectedAfterAnUpgrade(t *testing.T) {
 	recorder, disk := openRetainingRecorder(t)
-	exclusion := &metadata.Exclusion{Streams: []model.StreamID{1}, FirstEpoch: 8}
-	hasOrphans, err := recorder.CollectLogs(metadata.Incarnation{State: &state.State{}}, exclusion)
+	exclusion := &bootstrap.Exclusion{Streams: []model.StreamID{1}, FirstEpoch: 8}
+	hasOrphans, err := recorder.CollectLogs(bootstrap.Incarnation{State: &state.State{}}, exclusion)
 	require.NoError(t, err)
 	require.True(t, hasOrphans)
 	names, err := disk.List("/orphans")

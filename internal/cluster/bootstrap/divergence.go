@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ import (
 func getLogStart(state *state.State) model.Time { return state.Cursor.Add(-state.Settings.Lookback) }
 
 // countReleasedTerms returns the number of terms whose first logs may be released. The stored record keeps it current.
-func (r *clusterRecord) countReleasedTerms() (count int) {
+func (r *Record) countReleasedTerms() (count int) {
 	for _, term := range r.Configuration.Terms {
 		if term.Time < r.LogStart {
 			count++
@@ -28,28 +28,28 @@ func (r *clusterRecord) countReleasedTerms() (count int) {
 }
 
 // hasReleasedLogsOutside reports whether the history of r, in which self runs, has released logs that cluster lacks.
-func (r *clusterRecord) hasReleasedLogsOutside(cluster *clusterRecord, self state.Replica) bool {
+func (r *Record) hasReleasedLogsOutside(cluster *Record, self state.Replica) bool {
 	// A forced recovery has marked what it lacks, and needs the replicas of the nodes that it has kept.
-	isSurvivor := countRecoveries(cluster.Version) != countRecoveries(r.Version) &&
+	isSurvivor := CountRecoveries(cluster.Version) != CountRecoveries(r.Version) &&
 		!slices.Contains(cluster.Configuration.Removed, self)
 	end := state.FindCommonEnd(r.Configuration.Terms, cluster.Configuration.Terms)
 	return cluster.Version > r.Version && !isSurvivor && end.LastStreamID != state.NoDivergence && end.Time < r.LogStart
 }
 
 // checkDivergence returns a *RemovalError if this node must not follow cluster.
-func (s *Service) checkDivergence(cluster *clusterRecord) error {
-	self := s.config.Self.GetReplica()
+func (n *Node) checkDivergence(cluster *Record) error {
+	self := n.config.Self.GetReplica()
 	// After a restart, the local replica has a later LogStart than the stored record.
-	if !s.record.Load().hasReleasedLogsOutside(cluster, self) &&
-		!newClusterRecord(s.getStoredState()).hasReleasedLogsOutside(cluster, self) {
+	if !n.record.Load().hasReleasedLogsOutside(cluster, self) &&
+		!NewRecord(n.GetStoredState()).hasReleasedLogsOutside(cluster, self) {
 		return nil
 	}
-	return s.newDivergenceError(cluster)
+	return n.newDivergenceError(cluster)
 }
 
-func (s *Service) newDivergenceError(cluster *clusterRecord) error {
+func (n *Node) newDivergenceError(cluster *Record) error {
 	return &RemovalError{
-		Cluster: Incarnation{s.getIncarnationID(), cluster.buildState()}, record: cluster,
+		Cluster: Incarnation{n.GetIncarnationID(), cluster.BuildState()}, record: cluster,
 		reason: fmt.Sprintf("this node has stored records in a history that the cluster at %v lacks, so it keeps its "+
 			"data directory: to read them, run `flowdedup restore` on the nodes of that history and start them as a "+
 			"separate cluster; to rejoin, empty the directory", state.ListAddresses(cluster.Members)),

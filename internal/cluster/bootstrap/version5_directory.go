@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"fmt"
@@ -14,13 +14,13 @@ const stopFileName = "stopped"
 // secondClusterStop is the content of stopFileName. IncarnationID and Record are those of the first cluster.
 type secondClusterStop struct {
 	IncarnationID   uint64 `cbor:"InstanceID"`
-	Record          *clusterRecord
+	Record          *Record
 	SecondClusterID uint64
 }
 
-// checkSecondClusterStop returns a *RemovalError if the directory was stopped in the cluster of record.
-func (d directory) checkSecondClusterStop(record *clusterRecord) error {
-	stop, err := readStoredValue[secondClusterStop](d, stopFileName)
+// CheckSecondClusterStop returns a *RemovalError if the directory was stopped in the cluster of record.
+func (d Directory) CheckSecondClusterStop(record *Record) error {
+	stop, err := ReadStoredValue[secondClusterStop](d, stopFileName)
 	if err != nil {
 		return fmt.Errorf("this node was stopped in a second cluster: %w", err)
 	}
@@ -28,21 +28,21 @@ func (d directory) checkSecondClusterStop(record *clusterRecord) error {
 		return nil
 	}
 	return &RemovalError{
-		Cluster: Incarnation{stop.IncarnationID, stop.Record.buildState()},
+		Cluster: Incarnation{stop.IncarnationID, stop.Record.BuildState()},
 		reason: fmt.Sprintf("this node has founded a second cluster while the older one at %v listed it as a member: "+
 			"empty its data directory to rejoin that, or stop the older cluster and delete the file %q to keep this one",
 			state.ListAddresses(stop.Record.Members), stopFileName),
 	}
 }
 
-// forkFileName is the second copy of the location in a cluster of copies that such a release has run.
-const forkFileName = "fork"
+// ForkFileName is the second copy of the location in a cluster of copies that such a release has run.
+const ForkFileName = "fork"
 
 // readForkLocation returns nil if record names the incarnation itself, or if there is no intact copy.
-func (d directory) readForkLocation(record *storedRecord) *location {
+func (d Directory) readForkLocation(record *StoredRecord) *Location {
 	if record.IncarnationID != 0 {
 		return nil
 	}
-	stored, _ := readStoredValue[location](d, forkFileName)
+	stored, _ := ReadStoredValue[Location](d, ForkFileName)
 	return stored
 }

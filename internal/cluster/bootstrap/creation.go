@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"context"
@@ -55,15 +55,15 @@ type preparation struct {
 
 // CreateCluster creates a cluster from this node's seeds. After an error other than ErrClusterExists and ErrRejected,
 // it may have done so, and can be repeated.
-func (s *Service) CreateCluster(ctx context.Context) error {
-	own, err := s.prepareCreation(ctx, nil)
+func (n *Node) CreateCluster(ctx context.Context) error {
+	own, err := n.prepareCreation(ctx, nil)
 	if err != nil {
 		return err
 	}
 	response := &creationResponse{ClusterNode: own.ClusterNode}
 	if own.ClusterNode == "" {
-		creator := transport.Peer{Address: s.config.Seeds[0]}
-		response, err = createMethod.CallWithTimeout(ctx, creationTimeout, s.config.Transport, creator, &transport.Empty{})
+		creator := transport.Peer{Address: n.config.Seeds[0]}
+		response, err = createMethod.CallWithTimeout(ctx, creationTimeout, n.config.Transport, creator, &transport.Empty{})
 	}
 	switch {
 	case err != nil:
@@ -78,24 +78,24 @@ func (s *Service) CreateCluster(ctx context.Context) error {
 }
 
 // prepareCreation fails if a seed does not answer and no other has a cluster, because the silent one may have it.
-func (s *Service) prepareCreation(ctx context.Context, _ *transport.Empty) (*preparation, error) {
-	s.adoptionMutex.Lock()
-	s.preparationCount.Add(1)
-	s.adoptionMutex.Unlock()
-	if s.record.Load() != nil || s.hasDamagedRecord {
-		return &preparation{ClusterNode: s.config.Self.Process.Node}, nil
+func (n *Node) prepareCreation(ctx context.Context, _ *transport.Empty) (*preparation, error) {
+	n.adoptionMutex.Lock()
+	n.preparationCount.Add(1)
+	n.adoptionMutex.Unlock()
+	if n.record.Load() != nil || n.hasDamagedRecord {
+		return &preparation{ClusterNode: n.config.Self.Process.Node}, nil
 	}
-	responses, failures := make([]*discoverResponse, len(s.config.Seeds)), errgroup.Group{}
-	for index, seed := range s.config.Seeds {
+	responses, failures := make([]*discoverResponse, len(n.config.Seeds)), errgroup.Group{}
+	for index, seed := range n.config.Seeds {
 		failures.Go(func() (err error) {
-			responses[index], err = identifyMethod.CallWithTimeout(ctx, state.PeerCallTimeout, s.config.Transport,
+			responses[index], err = identifyMethod.CallWithTimeout(ctx, state.PeerCallTimeout, n.config.Transport,
 				transport.Peer{Address: seed}, &discoverRequest{})
 			return err
 		})
 	}
 	err := failures.Wait()
-	if caller := s.lastCallerAddress.Load(); caller != nil {
-		response, _ := s.identifyAddress(ctx, *caller)
+	if caller := n.lastCallerAddress.Load(); caller != nil {
+		response, _ := n.identifyAddress(ctx, *caller)
 		responses = slices.Concat(responses, []*discoverResponse{response})
 	}
 	for _, response := range responses {
@@ -104,22 +104,22 @@ func (s *Service) prepareCreation(ctx context.Context, _ *transport.Empty) (*pre
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("every seed of node %q must answer: %w", s.config.Self.Process.Node, err)
+		return nil, fmt.Errorf("every seed of node %q must answer: %w", n.config.Self.Process.Node, err)
 	}
-	return &preparation{Self: s.config.Self, Creator: responses[0].Self.Process}, nil
+	return &preparation{Self: n.config.Self, Creator: responses[0].Self.Process}, nil
 }
 
-func (s *Service) handleCreate(ctx context.Context, _ *transport.Empty) (*creationResponse, error) {
-	if !s.isCreating.CompareAndSwap(false, true) {
+func (n *Node) handleCreate(ctx context.Context, _ *transport.Empty) (*creationResponse, error) {
+	if !n.isCreating.CompareAndSwap(false, true) {
 		return nil, errors.New("another request is creating the cluster")
 	}
-	defer s.isCreating.Store(false)
-	addresses := s.listFounderAddresses()
+	defer n.isCreating.Store(false)
+	addresses := n.config.listFounderAddresses()
 	founders, failures := make([]*preparation, len(addresses)), errgroup.Group{}
 	for index, address := range addresses {
 		failures.Go(func() (err error) {
 			founders[index], err = prepareCreationMethod.CallWithTimeout(ctx, creationTimeout-state.PeerCallTimeout,
-				s.config.Transport, transport.Peer{Address: address}, &transport.Empty{})
+				n.config.Transport, transport.Peer{Address: address}, &transport.Empty{})
 			return err
 		})
 	}
@@ -132,42 +132,42 @@ func (s *Service) handleCreate(ctx context.Context, _ *transport.Empty) (*creati
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.buildFirstRecord(founders)
+	record, err := n.buildFirstRecord(founders)
 	if err != nil {
 		return &creationResponse{Rejection: err.Error()}, nil
 	}
-	s.adoptionMutex.Lock()
-	defer s.adoptionMutex.Unlock()
-	if s.record.Load() != nil {
-		return &creationResponse{ClusterNode: s.config.Self.Process.Node}, nil
+	n.adoptionMutex.Lock()
+	defer n.adoptionMutex.Unlock()
+	if n.record.Load() != nil {
+		return &creationResponse{ClusterNode: n.config.Self.Process.Node}, nil
 	}
-	s.config.Logger.Info("creating a cluster", "founders", record.MetadataGroup.Desired)
-	return &creationResponse{}, s.bindToCluster(record, record.Configuration.ClusterID)
+	n.config.Logger.Info("creating a cluster", "founders", record.MetadataGroup.Desired)
+	return &creationResponse{}, n.bindToCluster(record, record.Configuration.ClusterID)
 }
 
 // buildFirstRecord returns the record of a new cluster, or the reason for which founders cannot form one.
-func (s *Service) buildFirstRecord(founders []*preparation) (*clusterRecord, error) {
+func (n *Node) buildFirstRecord(founders []*preparation) (*Record, error) {
 	if len(founders) < state.GroupSize {
 		return nil, fmt.Errorf("node %q has %d seeds, but a new cluster needs %d",
-			s.config.Self.Process.Node, len(founders), state.GroupSize)
+			n.config.Self.Process.Node, len(founders), state.GroupSize)
 	}
-	configuration, err := s.config.buildConfiguration()
+	configuration, err := n.config.BuildConfiguration()
 	if err == nil {
 		err = state.CheckNewWindow(configuration.Settings.Window)
 	}
 	if err != nil {
 		return nil, err
 	}
-	record := &clusterRecord{Configuration: configuration}
+	record := &Record{Configuration: configuration}
 	group, limits := &record.MetadataGroup, &record.Configuration.Limits
 	for _, founder := range founders {
 		node := founder.Self.Process.Node
-		if founder.Creator != s.config.Self.Process {
+		if founder.Creator != n.config.Self.Process {
 			return nil, fmt.Errorf("the first seed of node %q is node %q, not %q: "+
-				"give all nodes the same seeds in the same order", node, founder.Creator.Node, s.config.Self.Process.Node)
+				"give all nodes the same seeds in the same order", node, founder.Creator.Node, n.config.Self.Process.Node)
 		}
 		if slices.Contains(group.Desired, node) {
-			return nil, fmt.Errorf("two of the first three seeds %q have the node ID %q", s.listFounderAddresses(), node)
+			return nil, fmt.Errorf("two of the first three seeds %q have the node ID %q", n.config.listFounderAddresses(), node)
 		}
 		limits.Retention = max(limits.Retention, founder.Self.Options.Limits.Retention)
 		record.Members = append(record.Members, &founder.Self)
@@ -179,8 +179,8 @@ func (s *Service) buildFirstRecord(founders []*preparation) (*clusterRecord, err
 	return record, nil
 }
 
-// buildConfiguration returns the configuration of a cluster that this node would create.
-func (c *Config) buildConfiguration() (state.Configuration, error) {
+// BuildConfiguration returns the configuration of a cluster that this node would create.
+func (c *Config) BuildConfiguration() (state.Configuration, error) {
 	rules := &model.IdentityRules{TagKeys: c.TagKeys, NameRules: c.NameRules, DurationThresholds: c.DurationThresholds}
 	if c.MaxSiblingCount != nil {
 		rules.MaxSiblingCount = *c.MaxSiblingCount

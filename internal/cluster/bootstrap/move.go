@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"context"
@@ -19,25 +19,26 @@ import (
 //   - the leader has marked the predecessor down, or,
 //   - without a leader, the silent predecessors cannot form a quorum, or the operator has confirmed the move.
 
-// moveStatus is the part of the discovery messages that describes the sender's phase.
-type moveStatus struct {
-	// HasMoved is true until the sender has joined at its new address, and IsWaiting in phaseMoving.
+// MoveStatus is the part of the discovery messages that describes the sender's phase.
+type MoveStatus struct {
+	// HasMoved is true until the sender has joined at its new address, and IsWaiting in PhaseMoving.
 	HasMoved, IsWaiting bool `cbor:",omitempty"`
 }
 
-func (s *Service) getMoveStatus() moveStatus {
-	current := s.getPhase()
-	return moveStatus{
-		HasMoved:  (current == phaseMoving || current == phaseAdmitted) && s.hasMoved(),
-		IsWaiting: current == phaseMoving,
+// GetMoveStatus describes the current phase for other nodes.
+func (n *Node) GetMoveStatus() MoveStatus {
+	current := n.GetPhase()
+	return MoveStatus{
+		HasMoved:  (current == PhaseMoving || current == phaseAdmitted) && n.hasMoved(),
+		IsWaiting: current == PhaseMoving,
 	}
 }
 
-// moveEvidence is the result of one round of calls of a node in phaseMoving.
+// moveEvidence is the result of one round of calls of a node in PhaseMoving.
 type moveEvidence struct {
 	// responses are from the nodes of this incarnation, and peers from those other than this process.
 	responses, peers []*discoverResponse
-	record           *clusterRecord
+	record           *Record
 	// silentVoters lists the metadata voters at whose registered address nothing answers or refuses the connection.
 	silentVoters []model.NodeID
 }
@@ -46,27 +47,27 @@ func (e *moveEvidence) isMajority(voters []model.NodeID) bool {
 	return 2*len(voters) > len(e.record.MetadataGroup.Voters)
 }
 
-// waitForMove runs phaseMoving.
-func (s *Service) waitForMove(ctx context.Context) error {
+// waitForMove runs PhaseMoving.
+func (n *Node) waitForMove(ctx context.Context) error {
 	loggedAt := time.Now()
-	for delay := state.RetryDelay; ; delay = min(2*delay, rediscoveryInterval) {
-		responses := s.runDiscoveryRound(ctx)
-		if err := s.checkSeedIncarnation(responses); err != nil {
+	for delay := state.RetryDelay; ; delay = min(2*delay, RediscoveryInterval) {
+		responses := n.runDiscoveryRound(ctx)
+		if err := n.checkSeedIncarnation(responses); err != nil {
 			return err
 		}
-		evidence := s.collectMoveEvidence(ctx, responses)
-		if _, err := s.checkNotRunningAt(ctx, s.startLocation.Address); err != nil {
+		evidence := n.collectMoveEvidence(ctx, responses)
+		if _, err := n.checkNotRunningAt(ctx, n.startLocation.Address); err != nil {
 			return err
 		}
-		obstacle := s.findMoveObstacle(ctx, evidence)
+		obstacle := n.findMoveObstacle(ctx, evidence)
 		if obstacle == "" {
-			s.enterPhase(phaseAdmitted)
+			n.enterPhase(phaseAdmitted)
 			return nil
 		}
 		if time.Since(loggedAt) > waitingLogInterval {
 			loggedAt = time.Now()
-			s.config.Logger.Warn("this node has moved, and cannot join yet",
-				"previous_address", s.startLocation.Address, "reason", obstacle)
+			n.config.Logger.Warn("this node has moved, and cannot join yet",
+				"previous_address", n.startLocation.Address, "reason", obstacle)
 		}
 		if err := host.Sleep(ctx, delay); err != nil {
 			return err
@@ -74,16 +75,16 @@ func (s *Service) waitForMove(ctx context.Context) error {
 	}
 }
 
-func (s *Service) collectMoveEvidence(ctx context.Context, responses []*discoverResponse) *moveEvidence {
-	evidence := &moveEvidence{responses: selectIncarnation(responses, s.getIncarnationID())}
+func (n *Node) collectMoveEvidence(ctx context.Context, responses []*discoverResponse) *moveEvidence {
+	evidence := &moveEvidence{responses: selectIncarnation(responses, n.GetIncarnationID())}
 	evidence.peers = slices.DeleteFunc(slices.Clone(evidence.responses), func(r *discoverResponse) bool {
-		return r.Self.Process == s.config.Self.Process
+		return r.Self.Process == n.config.Self.Process
 	})
-	evidence.record = findNewestRecord(append(slices.Clip(evidence.peers), &discoverResponse{Record: s.record.Load()}))
-	voters := evidence.record.buildState().LookUpMembers(evidence.record.MetadataGroup.Voters)
+	evidence.record = findNewestRecord(append(slices.Clip(evidence.peers), &discoverResponse{Record: n.record.Load()}))
+	voters := evidence.record.BuildState().LookUpMembers(evidence.record.MetadataGroup.Voters)
 	isSilent := transport.CallEach(ctx, voters, state.PeerCallTimeout,
 		func(ctx context.Context, voter *state.Member) (*bool, error) {
-			_, isSilent := s.identifyAddress(ctx, voter.Address)
+			_, isSilent := n.identifyAddress(ctx, voter.Address)
 			return &isSilent, nil
 		})
 	for index, voter := range voters {
@@ -95,40 +96,40 @@ func (s *Service) collectMoveEvidence(ctx context.Context, responses []*discover
 }
 
 // findMoveObstacle returns the reason for which this node may not join yet, or "".
-func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) string {
-	self := s.config.Self.Process.Node
+func (n *Node) findMoveObstacle(ctx context.Context, evidence *moveEvidence) string {
+	self := n.config.Self.Process.Node
 	if index := slices.IndexFunc(evidence.peers, func(r *discoverResponse) bool { return r.HasLeader }); index >= 0 {
-		registered, err := s.fetchRegistration(ctx, &evidence.peers[index].Self)
+		registered, err := n.fetchRegistration(ctx, &evidence.peers[index].Self)
 		if err != nil {
 			return err.Error()
 		}
-		if registered.IsLive() && registered.Address != s.config.Self.Address {
+		if registered.IsLive() && registered.Address != n.config.Self.Address {
 			return fmt.Sprintf("the leader has not marked the process at %s as down", registered.Address)
 		}
 		return ""
 	}
 	settled := slices.DeleteFunc(slices.Clone(evidence.peers), func(r *discoverResponse) bool { return r.HasMoved })
 	if len(settled) == 0 {
-		hasContact := len(s.listFounderResponses(evidence.responses)) == len(s.listFounderAddresses()) ||
+		hasContact := len(n.listFounderResponses(evidence.responses)) == len(n.config.listFounderAddresses()) ||
 			slices.ContainsFunc(evidence.peers, func(r *discoverResponse) bool {
-				return !r.IsWaiting || slices.Contains(s.startLocation.Peers, r.calledAddress)
+				return !r.IsWaiting || slices.Contains(n.startLocation.Peers, r.calledAddress)
 			})
 		if hasContact && !evidence.isMajority(evidence.silentVoters) {
 			return ""
 		}
-		if missing := s.listMissingVoters(evidence); evidence.isMajority(missing) {
+		if missing := n.listMissingVoters(evidence); evidence.isMajority(missing) {
 			return fmt.Sprintf("nodes %v, a majority of the metadata group, do not answer: start them, or, "+
 				"if they are lost, stop all nodes and run `flowdedup restore` on each", missing)
 		}
 		return "no node answers that has kept its address: start one, or, if all have moved, stop them and run " +
 			"`flowdedup restore` on each"
 	}
-	announced := s.listAnnouncements()
+	announced := n.ListAnnouncements()
 	movedVoters := slices.DeleteFunc(slices.Clone(evidence.silentVoters), func(node model.NodeID) bool {
 		return node != self && announced[node].Address == ""
 	})
 	isConfirmed := slices.ContainsFunc(settled, func(r *discoverResponse) bool {
-		return slices.ContainsFunc(r.Seeds, func(seed string) bool { return s.isOwnAddress(seed, evidence.responses) })
+		return slices.ContainsFunc(r.Seeds, func(seed string) bool { return n.config.isOwnAddress(seed, evidence.responses) })
 	})
 	if slices.Contains(movedVoters, self) && evidence.isMajority(movedVoters) && !isConfirmed {
 		return fmt.Sprintf("nodes %v, a majority of the metadata group, may still run at their previous addresses: "+
@@ -138,68 +139,68 @@ func (s *Service) findMoveObstacle(ctx context.Context, evidence *moveEvidence) 
 	return ""
 }
 
-func (s *Service) isOwnAddress(address string, responses []*discoverResponse) bool {
-	return address == s.config.Self.Address || slices.ContainsFunc(responses, func(r *discoverResponse) bool {
-		return r.calledAddress == address && r.Self.Process == s.config.Self.Process
+func (c *Config) isOwnAddress(address string, responses []*discoverResponse) bool {
+	return address == c.Self.Address || slices.ContainsFunc(responses, func(r *discoverResponse) bool {
+		return r.calledAddress == address && r.Self.Process == c.Self.Process
 	})
 }
 
 // listMissingVoters returns the silent voters that are not known to run at another address.
-func (s *Service) listMissingVoters(evidence *moveEvidence) []model.NodeID {
-	announced := s.listAnnouncements()
+func (n *Node) listMissingVoters(evidence *moveEvidence) []model.NodeID {
+	announced := n.ListAnnouncements()
 	return slices.DeleteFunc(slices.Clone(evidence.silentVoters), func(node model.NodeID) bool {
-		return node == s.config.Self.Process.Node || announced[node].Address != "" ||
+		return node == n.config.Self.Process.Node || announced[node].Address != "" ||
 			slices.ContainsFunc(evidence.responses, func(r *discoverResponse) bool { return r.Self.Process.Node == node })
 	})
 }
 
 // fetchSnapshot returns the state of member, which may belong to another incarnation of this node's cluster.
-func (s *Service) fetchSnapshot(ctx context.Context, member *state.Member) (*state.State, error) {
-	method := snapshotMethod
+func (n *Node) fetchSnapshot(ctx context.Context, member *state.Member) (*state.State, error) {
+	method := SnapshotMethod
 	method.IsAnonymous = true
-	response, err := method.CallWithTimeout(ctx, recoveryTimeout, s.config.Transport, member.GetPeer(), &transport.Empty{})
+	response, err := method.CallWithTimeout(ctx, SnapshotTimeout, n.config.Transport, member.GetPeer(), &transport.Empty{})
 	if err != nil {
 		return nil, err
 	}
 	state, err := state.ApplyDeltas(&state.State{}, response.Snapshot)
-	if record := s.record.Load(); err == nil && record != nil && state.ClusterID != record.Configuration.ClusterID {
+	if record := n.record.Load(); err == nil && record != nil && state.ClusterID != record.Configuration.ClusterID {
 		return nil, fmt.Errorf("node %q has no state of this cluster", member.Process.Node)
 	}
 	return state, err
 }
 
 // fetchRegistration returns this node's entry in the state of member, or nil.
-func (s *Service) fetchRegistration(ctx context.Context, member *state.Member) (*state.Member, error) {
-	state, err := s.fetchSnapshot(ctx, member)
+func (n *Node) fetchRegistration(ctx context.Context, member *state.Member) (*state.Member, error) {
+	state, err := n.fetchSnapshot(ctx, member)
 	if err != nil {
 		return nil, err
 	}
-	return state.Members[s.config.Self.Process.Node], nil
+	return state.Members[n.config.Self.Process.Node], nil
 }
 
 // identifyAddress returns the response of the node at address, or nil. IsSilent is false if it shows what runs there.
-func (s *Service) identifyAddress(ctx context.Context, address string) (response *discoverResponse, isSilent bool) {
+func (n *Node) identifyAddress(ctx context.Context, address string) (response *discoverResponse, isSilent bool) {
 	peer := transport.Peer{Address: address}
-	response, err := identifyMethod.CallWithTimeout(ctx, state.PeerCallTimeout, s.config.Transport, peer,
+	response, err := identifyMethod.CallWithTimeout(ctx, state.PeerCallTimeout, n.config.Transport, peer,
 		&discoverRequest{})
 	return response, err != nil && !errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // checkNotRunningAt returns an error if another process at address uses the original of this data directory.
-func (s *Service) checkNotRunningAt(ctx context.Context, address string) (isSilent bool, err error) {
-	if address == "" || address == s.config.Self.Address {
+func (n *Node) checkNotRunningAt(ctx context.Context, address string) (isSilent bool, err error) {
+	if address == "" || address == n.config.Self.Address {
 		return false, nil
 	}
-	response, isSilent := s.identifyAddress(ctx, address)
-	if response != nil && s.isFromOriginal(response) {
+	response, isSilent := n.identifyAddress(ctx, address)
+	if response != nil && n.isFromOriginal(response) {
 		return false, newCopyError(response)
 	}
 	return isSilent, nil
 }
 
-func (s *Service) isFromOriginal(response *discoverResponse) bool {
-	return response.Self.GetReplica() == s.config.Self.GetReplica() && response.Self.Process != s.config.Self.Process &&
-		response.Record != nil && response.getIncarnationID() == s.getIncarnationID()
+func (n *Node) isFromOriginal(response *discoverResponse) bool {
+	return response.Self.GetReplica() == n.config.Self.GetReplica() && response.Self.Process != n.config.Self.Process &&
+		response.Record != nil && response.getIncarnationID() == n.GetIncarnationID()
 }
 
 func newCopyError(original *discoverResponse) error {
@@ -210,16 +211,16 @@ func newCopyError(original *discoverResponse) error {
 
 // checkPredecessor returns an error if previous, the process of this node in state, runs on the original of this
 // directory. isFenced is false while that is possible and the leader has not marked it down.
-func (s *Service) checkPredecessor(
+func (n *Node) checkPredecessor(
 	ctx context.Context, state *state.State, previous *state.Member,
 ) (isFenced bool, err error) {
-	if previous.GetReplica() != s.config.Self.GetReplica() || getIncarnationID(state, previous) != s.getIncarnationID() {
+	if previous.GetReplica() != n.config.Self.GetReplica() || getIncarnationID(state, previous) != n.GetIncarnationID() {
 		return true, nil
 	}
-	isSilent, err := s.checkNotRunningAt(ctx, previous.Address)
+	isSilent, err := n.checkNotRunningAt(ctx, previous.Address)
 	return !isSilent || previous.IsDown, err
 }
 
-func (s *Service) identifyMember(ctx context.Context, member *state.Member) (*discoverResponse, error) {
-	return identifyMethod.Call(ctx, s.config.Transport, member.GetPeer(), &discoverRequest{})
+func (n *Node) identifyMember(ctx context.Context, member *state.Member) (*discoverResponse, error) {
+	return identifyMethod.Call(ctx, n.config.Transport, member.GetPeer(), &discoverRequest{})
 }

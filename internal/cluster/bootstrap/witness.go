@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"context"
@@ -16,33 +16,33 @@ import (
 
 // recordWitness keeps the lowest version that node reports. A running node's version increases constantly, and a
 // node can lose its disk before its record has been fetched.
-func (s *Service) recordWitness(node model.NodeID, version uint64) {
-	if previous, isKnown := s.witnessVersions.LoadOrStore(node, version); isKnown && version < previous.(uint64) {
-		s.witnessVersions.Store(node, version)
+func (n *Node) recordWitness(node model.NodeID, version uint64) {
+	if previous, isKnown := n.witnessVersions.LoadOrStore(node, version); isKnown && version < previous.(uint64) {
+		n.witnessVersions.Store(node, version)
 	}
 }
 
 // listUncheckedMembers returns the members of the local replica's state whose record may be newer than record.
 // There are none once a leader has answered this process.
-func (s *Service) listUncheckedMembers(record *clusterRecord) []*state.Member {
-	if s.GetState().Version != 0 {
+func (n *Node) listUncheckedMembers(record *Record) []*state.Member {
+	if n.member.GetState().Version != 0 {
 		return nil
 	}
-	current := s.locateMembers(s.machine.getState())
+	current := n.LocateMembers(n.member.GetReplicaState())
 	return slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool {
 		node := member.Process.Node
-		version, isKnown := s.witnessVersions.Load(node)
+		version, isKnown := n.witnessVersions.Load(node)
 		isRemovedSince := func(r state.Replica) bool { return r.Node == node && !slices.Contains(current.Removed, r) }
-		return node == s.config.Self.Process.Node || isKnown && version.(uint64) <= record.Version ||
+		return node == n.config.Self.Process.Node || isKnown && version.(uint64) <= record.Version ||
 			slices.ContainsFunc(record.Configuration.Removed, isRemovedSince)
 	})
 }
 
-// newWitnessLister returns the consensus.Placement.ListPendingWitnesses of the placement in record. It omits the
+// NewWitnessLister returns the consensus.Placement.ListPendingWitnesses of the placement in record. It omits the
 // members that were down or draining, which the cluster had already continued without.
-func (s *Service) newWitnessLister(record *clusterRecord) func() []model.NodeID {
+func (n *Node) NewWitnessLister(record *Record) func() []model.NodeID {
 	return func() (nodes []model.NodeID) {
-		for _, member := range s.listUncheckedMembers(record) {
+		for _, member := range n.listUncheckedMembers(record) {
 			if member.IsActive() {
 				nodes = append(nodes, member.Process.Node)
 			}
@@ -51,20 +51,20 @@ func (s *Service) newWitnessLister(record *clusterRecord) func() []model.NodeID 
 	}
 }
 
-// checkLeaderIsCurrent returns errOutdatedGroup if this node's leader lacks the committed version of record.
+// checkLeaderIsCurrent returns ErrOutdatedGroup if this node's leader lacks the committed version of record.
 // That happens if old replicas have restarted without any witness of the group's move.
-func (s *Service) checkLeaderIsCurrent(ctx context.Context, record *clusterRecord) error {
-	current := s.GetState()
+func (n *Node) checkLeaderIsCurrent(ctx context.Context, record *Record) error {
+	current := n.member.GetState()
 	if record.Version <= current.Version || slices.Equal(record.MetadataGroup.Voters, current.MetadataGroup.Voters) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, state.LeaderCallTimeout)
 	defer cancel()
 	// A deposed leader cannot commit the operation.
-	response, err := s.sendOperation(ctx, control.Operation{RunControlStep: true})
+	response, err := n.member.SendOperation(ctx, control.Operation{RunControlStep: true})
 	if err == nil && response.Version < record.Version {
 		return fmt.Errorf("%w: it has version %d, and nodes %v have version %d",
-			errOutdatedGroup, response.Version, record.MetadataGroup.Voters, record.Version)
+			ErrOutdatedGroup, response.Version, record.MetadataGroup.Voters, record.Version)
 	}
 	return nil
 }

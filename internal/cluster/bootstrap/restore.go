@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"fmt"
@@ -12,15 +12,15 @@ import (
 // RestoreDirectory makes the data directory of node, which must not be running, part of the incarnation name. It can be
 // repeated until the node has joined.
 func RestoreDirectory(disk vfs.FS, path string, node model.NodeID, name string) error {
-	files := directory{disk, path}
-	record, err := files.readRecord()
+	files := Directory{disk, path}
+	record, err := files.ReadRecord()
 	if err != nil {
 		return fmt.Errorf("%w: if the other directories of the backup are intact, empty this one instead", err)
 	}
 	if record == nil {
 		return fmt.Errorf("%s belongs to no cluster, so its node joins its seeds' incarnation by itself", path)
 	}
-	stored, _, err := files.readLocation(record, node)
+	stored, _, err := files.ReadLocation(record, node)
 	if err != nil {
 		return err
 	}
@@ -30,8 +30,8 @@ func RestoreDirectory(disk vfs.FS, path string, node model.NodeID, name string) 
 	}
 	stored.IncarnationID, stored.IsRestored, stored.DivergedFrom = id, true, nil
 	// The location takes precedence, so this write is the one that commits.
-	if err := files.writeLocation(stored); err != nil {
+	if err := files.WriteLocation(stored); err != nil {
 		return err
 	}
-	return files.writeRecord(&record.clusterRecord, id)
+	return files.WriteRecord(&record.Record, id)
 }

@@ -1,4 +1,4 @@
-package metadata
+package bootstrap
 
 import (
 	"cmp"
@@ -14,7 +14,8 @@ import (
 // the original. So a node accepts calls only from its own incarnation. The first incarnation has the cluster's ID, and
 // RestoreDirectory starts another. A directory never changes its incarnation in any other way.
 
-var errOtherIncarnation = errors.New("the seeds belong to another cluster, or to another incarnation of this one")
+// ErrOtherIncarnation stops a process whose seeds do not belong to the incarnation of its directory.
+var ErrOtherIncarnation = errors.New("the seeds belong to another cluster, or to another incarnation of this one")
 
 // Incarnation is a state together with the ID that calls to its members need.
 type Incarnation struct {
@@ -23,19 +24,19 @@ type Incarnation struct {
 }
 
 // GetIncarnation returns GetState with the ID of its incarnation.
-func (s *Service) GetIncarnation() Incarnation {
-	return Incarnation{s.getIncarnationID(), s.GetState()}
+func (n *Node) GetIncarnation() Incarnation {
+	return Incarnation{n.GetIncarnationID(), n.member.GetState()}
 }
 
-// getIncarnationID returns zero while the directory belongs to no incarnation.
-func (s *Service) getIncarnationID() uint64 { return s.config.Transport.GetClusterID() }
+// GetIncarnationID returns zero while the directory belongs to no incarnation.
+func (n *Node) GetIncarnationID() uint64 { return n.config.Transport.GetClusterID() }
 
-// getIncarnationID requires that r has a Record.
+// GetIncarnationID requires that r has a Record.
 func (r *discoverResponse) getIncarnationID() uint64 {
 	return cmp.Or(r.IncarnationID, r.Record.Configuration.ClusterID)
 }
 
-// getIncarnationID returns the incarnation in which member has registered.
+// GetIncarnationID returns the incarnation in which member has registered.
 func getIncarnationID(state *state.State, member *state.Member) uint64 {
 	return cmp.Or(member.IncarnationID, state.ClusterID)
 }
@@ -46,30 +47,30 @@ func selectIncarnation(responses []*discoverResponse, id uint64) []*discoverResp
 	})
 }
 
-// checkSeedIncarnation returns errOtherIncarnation if that is true of most of the first three seeds. One seed is not
+// checkSeedIncarnation returns ErrOtherIncarnation if that is true of most of the first three seeds. One seed is not
 // enough, because it may be the node that the operator has failed to restore.
-func (s *Service) checkSeedIncarnation(responses []*discoverResponse) error {
+func (n *Node) checkSeedIncarnation(responses []*discoverResponse) error {
 	var others []string
-	for _, seed := range s.listFounderResponses(responses) {
-		if seed.Record != nil && s.getIncarnationID() != 0 && seed.getIncarnationID() != s.getIncarnationID() {
+	for _, seed := range n.listFounderResponses(responses) {
+		if seed.Record != nil && n.GetIncarnationID() != 0 && seed.getIncarnationID() != n.GetIncarnationID() {
 			others = append(others, seed.calledAddress)
 		}
 	}
-	if 2*len(others) <= len(s.listFounderAddresses()) {
+	if 2*len(others) <= len(n.config.listFounderAddresses()) {
 		return nil
 	}
 	return fmt.Errorf("%w: %v. The data directory is kept. If it is from the backup that they were restored from, run "+
 		"`flowdedup restore` with their incarnation. Otherwise correct the seeds, or empty it to join them",
-		errOtherIncarnation, others)
+		ErrOtherIncarnation, others)
 }
 
 // chooseIncarnation returns the incarnation that a node without one joins, or zero if it must wait. That is the one of
 // most seeds or, if no seed has any, of a caller that has a member at this node's address.
-func (s *Service) chooseIncarnation(ctx context.Context, responses []*discoverResponse) uint64 {
+func (n *Node) chooseIncarnation(ctx context.Context, responses []*discoverResponse) uint64 {
 	responses = slices.DeleteFunc(slices.Clone(responses), func(r *discoverResponse) bool { return r.Record == nil })
 	seedCounts := map[uint64]int{}
 	for _, response := range responses {
-		if slices.Contains(s.config.Seeds, response.calledAddress) {
+		if slices.Contains(n.config.Seeds, response.calledAddress) {
 			seedCounts[response.getIncarnationID()]++
 		}
 	}
@@ -77,7 +78,7 @@ func (s *Service) chooseIncarnation(ctx context.Context, responses []*discoverRe
 		return findMostFrequent(seedCounts)
 	}
 	for _, response := range responses {
-		if s.hasMemberAtOwnAddress(ctx, response) {
+		if n.hasMemberAtOwnAddress(ctx, response) {
 			return response.getIncarnationID()
 		}
 	}
@@ -99,16 +100,16 @@ func findMostFrequent(counts map[uint64]int) (key uint64) {
 
 // hasMemberAtOwnAddress reports whether this node's address belongs to the incarnation of caller. A restored cluster
 // also calls the addresses in its backup, where the original may be running.
-func (s *Service) hasMemberAtOwnAddress(ctx context.Context, caller *discoverResponse) bool {
-	id, current := caller.getIncarnationID(), caller.Record.buildState()
+func (n *Node) hasMemberAtOwnAddress(ctx context.Context, caller *discoverResponse) bool {
+	id, current := caller.getIncarnationID(), caller.Record.BuildState()
 	hasMember := func(current *state.State) bool {
 		return slices.ContainsFunc(current.ListMembers(), func(member *state.Member) bool {
-			return member.Address == s.config.Self.Address && member.IncarnationID == id
+			return member.Address == n.config.Self.Address && member.IncarnationID == id
 		})
 	}
 	if id == current.ClusterID || hasMember(current) {
 		return true
 	}
-	current, err := s.fetchSnapshot(ctx, &caller.Self)
+	current, err := n.fetchSnapshot(ctx, &caller.Self)
 	return err == nil && hasMember(current)
 }
