@@ -16,7 +16,8 @@ import (
 // Errors that stop a process.
 var (
 	ErrUnlistedDirectory = errors.New("the cluster runs from disks that are older than this node's last join, so the " +
-		"node keeps its data directory: empty it to add the node again")
+		"node keeps its data directory: it may have the only copies of later records, so save it, and then empty it to " +
+		"add the node again")
 	ErrOutdatedGroup = errors.New("this node has followed a metadata group that has restarted from old disks: restart it")
 )
 

@@ -14,6 +14,8 @@ type Heartbeat struct {
 	Version   uint64
 	ClockSkew time.Duration
 	Status    state.NodeStatus
+	// TermID is the State.GetTermID of the state with Version.
+	TermID uint64 `cbor:",omitempty"`
 	// Time is the node's cluster time before it built Status.
 	Time model.Time `cbor:",omitempty"`
 	// LatestFormat is the latest format version that the process reads.

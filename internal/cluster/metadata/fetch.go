@@ -14,8 +14,11 @@ const barrierTimeout = state.LeaderCallTimeout
 
 var fetchMethod = transport.Method[fetchRequest, fetchResponse]{Name: "metadata.Fetch"}
 
-// fetchRequest has the caller's state version.
-type fetchRequest struct{ Version uint64 }
+// fetchRequest has the caller's state version, and the State.GetTermID of that state.
+type fetchRequest struct {
+	Version uint64
+	TermID  uint64 `cbor:",omitempty"`
+}
 
 type fetchResponse struct {
 	consensus.Redirect
@@ -32,7 +35,7 @@ func (s *Service) FetchState(ctx context.Context) (*state.State, error) {
 func (s *Service) fetchState(ctx context.Context, extraHoldTime time.Duration) (*state.State, error) {
 	state, method := s.GetState(), fetchMethod
 	method.ExtraHoldTime = extraHoldTime
-	response, err := callLeader(ctx, s, method, &fetchRequest{Version: state.Version})
+	response, err := callLeader(ctx, s, method, &fetchRequest{Version: state.Version, TermID: state.GetTermID()})
 	if err == nil {
 		err = s.receiveDeltas(response.Deltas)
 	}
@@ -47,7 +50,7 @@ func (s *Service) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 	if !s.hasCommittedInTerm.Load() || request.Version > s.machine.getState().Version {
 		return nil, consensus.ErrNotLeader
 	}
-	return &fetchResponse{Deltas: s.machine.listDeltas(request.Version)}, nil
+	return &fetchResponse{Deltas: s.machine.listDeltas(request.Version, request.TermID)}, nil
 }
 
 // requireQuorum makes handle fail on a leader that has been deposed without knowing it.

@@ -107,11 +107,11 @@ func (s *Service) sendLastHeartbeat(ctx context.Context) {
 }
 
 func (s *Service) buildHeartbeat() *control.Heartbeat {
-	now := s.GetTime()
+	now, current := s.GetTime(), s.GetState()
 	request := &control.Heartbeat{
-		Process: s.config.Self.Process, Version: s.GetState().Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
+		Process: s.config.Self.Process, Version: current.Version, ClockSkew: s.getClockSkew(), Status: s.getNodeStatus(),
 		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
-		UnreachablePeers: s.listUnreachablePeers(),
+		UnreachablePeers: s.listUnreachablePeers(), TermID: current.GetTermID(),
 	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {

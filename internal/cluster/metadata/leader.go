@@ -262,7 +262,7 @@ func (l *leader) buildHeartbeatResponse(
 	request *control.Heartbeat, receivedAt time.Duration,
 ) (*heartbeatResponse, error) {
 	_ = l.Clock.ExamineWallGain(clock.PingTimeout) // Restarted members have no time before this response.
-	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version), Round: l.round.Load()}
+	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version, request.TermID), Round: l.round.Load()}
 	response.Slew, response.IsOwnReading = time.Duration(l.slew.Load()), request.Process == l.config.Self.Process
 	if !response.IsOwnReading && l.Clock.WaitForGapCheck(state.LeaderCallTimeout) != nil {
 		if isClosed(l.stopped) {

@@ -3,7 +3,6 @@ package metadata
 import (
 	"encoding/binary"
 	"maps"
-	"slices"
 	"sync"
 
 	"flowdedup/internal/cluster/consensus"
@@ -44,11 +43,17 @@ type machine struct {
 	entryCount uint32
 
 	// history holds the deltas of the consecutive versions that end at state.Version.
-	history      [][]byte
+	history      []historyDelta
 	historyBytes int
 	// snapshot is the cached encoding of snapshotVersion.
 	snapshot        []byte
 	snapshotVersion uint64
+}
+
+// historyDelta is an encoded delta, and the State.GetTermID of its base.
+type historyDelta struct {
+	encoded    []byte
+	baseTermID uint64
 }
 
 func newMachine() *machine {
@@ -131,11 +136,11 @@ func (m *machine) applyEntry(encoded []byte) (isApplied bool, err error) {
 }
 
 func (m *machine) appendHistory(encodedDelta []byte) {
-	m.history = append(m.history, encodedDelta)
+	m.history = append(m.history, historyDelta{encodedDelta, m.state.GetTermID()})
 	m.historyBytes += len(encodedDelta)
 	for len(m.history) > maxHistoryCount || m.historyBytes > maxHistoryBytes {
-		m.historyBytes -= len(m.history[0])
-		m.history[0] = nil
+		m.historyBytes -= len(m.history[0].encoded)
+		m.history[0] = historyDelta{}
 		m.history = m.history[1:]
 	}
 }
@@ -160,8 +165,9 @@ func (m *machine) copyCounters() counterTable {
 	return maps.Clone(m.counters)
 }
 
-// listDeltas returns the encoded deltas that lead from version to the current state.
-func (m *machine) listDeltas(version uint64) [][]byte {
+// listDeltas returns the encoded deltas that lead to the current state from one with version and termID. Histories
+// that have diverged reuse versions, so a state with another termID gets a snapshot. termID is zero if it is unknown.
+func (m *machine) listDeltas(version, termID uint64) [][]byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if version >= m.state.Version {
@@ -169,10 +175,21 @@ func (m *machine) listDeltas(version uint64) [][]byte {
 	}
 	oldestBase := m.state.Version - uint64(len(m.history))
 	if version != 0 && version >= oldestBase {
-		return slices.Clone(m.history[version-oldestBase:])
+		if deltas := m.history[version-oldestBase:]; termID == 0 || termID == deltas[0].baseTermID {
+			return appendEncodedDeltas(nil, deltas)
+		}
 	}
-	if m.snapshot == nil || m.snapshotVersion < oldestBase || m.snapshotVersion+maxSnapshotAge < m.state.Version {
+	// A snapshot replaces only an older version.
+	if m.snapshot == nil || m.snapshotVersion < max(oldestBase, version+1) ||
+		m.snapshotVersion+maxSnapshotAge < m.state.Version {
 		m.snapshot, m.snapshotVersion = state.EncodeSnapshot(m.state), m.state.Version
 	}
-	return append([][]byte{m.snapshot}, m.history[m.snapshotVersion-oldestBase:]...)
+	return appendEncodedDeltas([][]byte{m.snapshot}, m.history[m.snapshotVersion-oldestBase:])
+}
+
+func appendEncodedDeltas(encoded [][]byte, deltas []historyDelta) [][]byte {
+	for _, delta := range deltas {
+		encoded = append(encoded, delta.encoded)
+	}
+	return encoded
 }

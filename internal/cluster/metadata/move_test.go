@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/bootstrap"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -294,6 +295,25 @@ func TestNodeThatJoinedAfterTheOldDisksDoesNotJoinThem(t *testing.T) {
 		c.crashNodes(added)
 		added.wipeDisk()
 		c.startNodes(added)
+	})
+}
+
+// The versions of the old disks soon pass that of the running node, whose state is no base for their deltas.
+func TestRunningNodeThatJoinedAfterTheOldDisksAppliesNoneOfTheirDeltas(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, 4, func(c *testCluster) {
+		founders, added := c.nodes[:3], c.nodes[3]
+		c.startNodes(founders...)
+		rollBackFounders := c.backUpFounders()
+		c.startNodes(added)
+		time.Sleep(5 * time.Second)
+		rollBackFounders()
+		c.startNodes(founders...)
+		require.ErrorIs(c, c.waitForExit(added), state.ErrSuperseded)
+		c.crashNodes(added)
+		added.start()
+		require.ErrorIs(c, c.waitForExit(added), bootstrap.ErrUnlistedDirectory)
+		require.NotContains(c, founders[0].GetState().Members, added.getID())
 	})
 }
 

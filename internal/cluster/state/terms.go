@@ -25,9 +25,17 @@ type Term struct {
 	IsRecovery   bool
 }
 
+// GetTermID returns the ID of the last of s.Terms, or zero. Together with s.Version, it identifies s in any history.
+func (s *State) GetTermID() uint64 {
+	if len(s.Terms) == 0 {
+		return 0
+	}
+	return s.Terms[len(s.Terms)-1].ID
+}
+
 // StartTerm makes id the last of s.Terms. s must be a clone.
 func (s *State) StartTerm(id uint64, isRecovery bool) {
-	if len(s.Terms) > 0 && s.Terms[len(s.Terms)-1].ID == id {
+	if len(s.Terms) > 0 && s.GetTermID() == id {
 		return
 	}
 	term := Term{ID: id, Time: s.Time, Cursor: s.Cursor, LastStreamID: s.LastStreamID, IsRecovery: isRecovery}
