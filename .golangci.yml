@@ -89,6 +89,24 @@ linters:
           allow:
             - flowdedup/internal/platform
             - flowdedup/internal/cluster
+        state:
+          files: ["**/internal/cluster/state/*.go", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - flowdedup/internal/platform
+            - flowdedup/internal/cluster/consensus$
+            - flowdedup/internal/cluster/quota$
+            - flowdedup/internal/cluster/transport$
+        control:
+          files: ["**/internal/cluster/control/*.go", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - flowdedup/internal/platform/model$
+            - flowdedup/internal/cluster/consensus$
+            - flowdedup/internal/cluster/quota$
+            - flowdedup/internal/cluster/state$
         raftstore:
           files: ["**/internal/cluster/raftstore/**", "!$test"]
           list-mode: lax

@@ -141,8 +141,8 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	analysis.RegisterRoutes(n.queries)
 	jaeger.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{
-		Node: n.ID, Metadata: n.metadata, Bootstrap: n.metadata.Bootstrap, Transport: n.transport,
-		GetDiskShortage: n.disk.getShortage,
+		Node: n.ID, Metadata: n.metadata, Commands: n.metadata.Admin, Bootstrap: n.metadata.Bootstrap,
+		Transport: n.transport, GetDiskShortage: n.disk.getShortage,
 	})
 	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
 	return nil

@@ -35,3 +35,27 @@ func (s *Service) TruncateExtent(ctx context.Context, id model.StreamID, extent 
 		control.Operation{TruncateExtent: &control.ExtentTruncation{Stream: id, Extent: extent}})
 	return err
 }
+
+// ConfirmTail implements StreamCatalog.
+func (s *Service) ConfirmTail(ctx context.Context, id model.StreamID) error {
+	_, err := s.executeOperation(ctx, control.Operation{ConfirmTail: &id})
+	return err
+}
+
+// DiscardCheckpoints implements CheckpointCatalog.
+func (s *Service) DiscardCheckpoints(ctx context.Context, version state.CheckpointVersion) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	_, err := s.executeOperation(ctx, control.Operation{DiscardCheckpoints: &version})
+	return err
+}
+
+// AddLoss adds arrivals to State.Losses.
+func (s *Service) AddLoss(ctx context.Context, arrivals model.TimeRange) error {
+	arrivals.To = min(arrivals.To, s.GetTime()+1)
+	if arrivals.From >= arrivals.To {
+		return nil
+	}
+	_, err := s.executeOperation(ctx, control.Operation{AddLoss: &arrivals})
+	return err
+}

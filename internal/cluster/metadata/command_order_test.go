@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -17,10 +18,10 @@ func TestCommandOfAClientThatHasNotConfirmedAVersionDoesNotApply(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		caller, ctx := c.nodes[0], WithBaseVersion(c.newContext(), 0)
-		require.ErrorAs(c, caller.SetLimits(ctx, model.Limits{Retention: time.Second}), new(*StaleBaseError))
+		caller, ctx := c.nodes[0], admin.WithBaseVersion(c.newContext(), 0)
+		require.ErrorAs(c, caller.Admin.SetLimits(ctx, model.Limits{Retention: time.Second}), new(*admin.StaleBaseError))
 		c.crashNodes(c.nodes[3])
-		require.ErrorAs(c, caller.DeclareLost(ctx, []model.NodeID{"node3"}), new(*StaleBaseError))
+		require.ErrorAs(c, caller.Admin.DeclareLost(ctx, []model.NodeID{"node3"}), new(*admin.StaleBaseError))
 		time.Sleep(10 * time.Second)
 		require.Equal(c, state.GetDefaultLimits(), caller.GetState().Limits)
 		require.Len(c, caller.GetState().Members, 4)
@@ -36,8 +37,8 @@ func TestCommandThatIsCancelledDuringAPartitionDoesNotOverwriteALaterOne(t *test
 			c.world.Isolate(others[0].server)
 			ctx, cancel := context.WithCancel(c.newContext())
 			time.AfterFunc(1500*time.Millisecond, cancel)
-			require.Error(c, others[0].SetLimits(ctx, model.Limits{Retention: time.Second}))
-			require.NoError(c, leader.SetLimits(c.newContext(), model.Limits{Retention: day}))
+			require.Error(c, others[0].Admin.SetLimits(ctx, model.Limits{Retention: time.Second}))
+			require.NoError(c, leader.Admin.SetLimits(c.newContext(), model.Limits{Retention: day}))
 			c.world.Heal()
 			time.Sleep(10 * time.Second)
 			require.Equal(c, day, leader.GetState().Limits.Retention)
@@ -57,15 +58,15 @@ func TestCommandThatAPreviousLeaderAppliedIsNotRepeatedAfterAMigration(t *testin
 		caller := others[0]
 		request := control.Operation{Version: caller.GetState().Version, SetLimits: &model.Limits{Retention: time.Minute}}
 		caller.deliverCommand(request, 1, caller.GetTime().Add(time.Hour))
-		require.NoError(c, leader.SetLimits(c.newContext(), model.Limits{Retention: day}))
+		require.NoError(c, leader.Admin.SetLimits(c.newContext(), model.Limits{Retention: day}))
 		c.crashNodes(leader)
 		// The caller repeats the attempt, as after a lost response.
 		caller.deliverCommand(request, 1, caller.GetTime().Add(time.Hour))
 		c.requireProgress(caller)
 		require.Equal(c, day, caller.GetState().Limits.Retention)
 		// A request that begins after the change of leader is only stale.
-		err := caller.SetLimits(WithBaseVersion(c.newContext(), request.Version), *request.SetLimits)
-		require.ErrorAs(c, err, new(*StaleBaseError))
+		err := caller.Admin.SetLimits(admin.WithBaseVersion(c.newContext(), request.Version), *request.SetLimits)
+		require.ErrorAs(c, err, new(*admin.StaleBaseError))
 		require.Equal(c, model.LatestFormatVersion, caller.GetState().FormatVersion)
 	})
 }
@@ -76,12 +77,12 @@ func TestDeclareLostThatIsStaleAfterForcingTheMetadataCanBeRepeated(t *testing.T
 		c.startNodes(c.nodes...)
 		caller, lost := c.nodes[0], []model.NodeID{"node1", "node2"}
 		baseVersion := caller.GetState().Version
-		require.NoError(c, caller.SetDraining(c.newContext(), "node1", false))
+		require.NoError(c, caller.Admin.SetDraining(c.newContext(), "node1", false))
 		c.crashNodes(c.nodes[1:]...)
-		var stale *StaleBaseError
-		require.ErrorAs(c, caller.DeclareLost(WithBaseVersion(c.newContext(), baseVersion), lost), &stale)
+		var stale *admin.StaleBaseError
+		require.ErrorAs(c, caller.Admin.DeclareLost(admin.WithBaseVersion(c.newContext(), baseVersion), lost), &stale)
 		require.Len(c, caller.GetState().Members, 3)
-		require.NoError(c, caller.DeclareLost(WithBaseVersion(c.newContext(), stale.Version), lost))
+		require.NoError(c, caller.Admin.DeclareLost(admin.WithBaseVersion(c.newContext(), stale.Version), lost))
 		require.Len(c, caller.GetState().Members, 1)
 		require.EqualValues(c, 1, bootstrap.CountRecoveries(caller.GetState().Version))
 	})

@@ -163,7 +163,7 @@ func TestEmptiedFoundersThatHadTheMetadataCreateNoCluster(t *testing.T) {
 		c.world.Heal()
 		time.Sleep(time.Minute)
 		require.ErrorIs(c, nodes[0].Bootstrap.CreateCluster(c.newContext()), bootstrap.ErrClusterExists)
-		require.NoError(c, nodes[4].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
+		require.NoError(c, nodes[4].Admin.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
 		c.requireOneCluster(nodes...)
 	})
 }

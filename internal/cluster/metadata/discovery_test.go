@@ -38,8 +38,10 @@ func TestOldDiskRejoinsAfterAllItsPeersWereRemoved(t *testing.T) {
 
 func (c *testCluster) removeNodes(operator *testNode, nodes ...*testNode) {
 	for _, node := range nodes {
-		require.NoError(c, operator.SetDraining(c.newContext(), node.getID(), true))
-		c.waitUntil("the node is removed", func() bool { return operator.RemoveNode(c.newContext(), node.getID()) == nil })
+		require.NoError(c, operator.Admin.SetDraining(c.newContext(), node.getID(), true))
+		c.waitUntil("the node is removed", func() bool {
+			return operator.Admin.RemoveNode(c.newContext(), node.getID()) == nil
+		})
 		c.crashNodes(node)
 	}
 }
@@ -77,7 +79,7 @@ func (c *testCluster) backUpFounders() (rollBackFounders func()) {
 // moveMetadataGroup moves the metadata group from the founders to the next three nodes.
 func (c *testCluster) moveMetadataGroup() {
 	for _, founder := range c.nodes[:state.GroupSize] {
-		require.NoError(c, founder.SetDraining(c.newContext(), founder.getID(), true))
+		require.NoError(c, founder.Admin.SetDraining(c.newContext(), founder.getID(), true))
 	}
 	for _, node := range c.nodes {
 		c.waitUntil("the group has moved", func() bool {
@@ -104,7 +106,7 @@ func TestRolledBackFormerReplicasFormNoSecondGroup(t *testing.T) {
 			require.Zero(c, founder.GetState().Version)
 			require.Contains(c, founder.group.GetStatus().WaitingFor, "[node3 node4 node5]")
 		}
-		require.ErrorContains(c, founders[0].DeclareLost(c.newContext(), []model.NodeID{"node3"}), "[node4 node5]")
+		require.ErrorContains(c, founders[0].Admin.DeclareLost(c.newContext(), []model.NodeID{"node3"}), "[node4 node5]")
 		c.startNodes(successors...)
 		for _, founder := range founders {
 			require.NoError(c, founder.WaitUntilJoined(c.newContext()))
@@ -164,7 +166,7 @@ func TestMissingWitnessIsDeclaredLostThroughAnyNode(t *testing.T) {
 				node.start()
 			}
 			time.Sleep(10 * time.Second)
-			require.NoError(c, c.nodes[operatorIndex].DeclareLost(c.newContext(), []model.NodeID{"node4"}))
+			require.NoError(c, c.nodes[operatorIndex].Admin.DeclareLost(c.newContext(), []model.NodeID{"node4"}))
 			for _, node := range c.nodes[:4] {
 				require.NoError(c, node.WaitUntilJoined(c.newContext()))
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
@@ -62,19 +63,19 @@ func TestEmptiedShardRestartsOnlyAfterAllItsNodesAreDeclaredLost(t *testing.T) {
 	runClusterTest(t, 6, func(c *testCluster) {
 		holders, ids := c.startShardHolders()
 		operator, shard := c.nodes[0], consensus.GetShardGroup(0)
-		require.ErrorIs(c, operator.DeclareLost(c.newContext(), ids), errNodeRunning)
+		require.ErrorIs(c, operator.Admin.DeclareLost(c.newContext(), ids), admin.ErrNodeRunning)
 		c.emptyNodes(holders...)
 		status, err := operator.GetClusterStatus(c.newContext())
 		require.NoError(c, err)
-		require.Equal(c, []*BlockedGroup{{ID: shard, Nodes: ids}},
-			operator.ListBlockedGroups(c.newContext(), status.LeaderlessGroups))
+		require.Equal(c, []*admin.BlockedGroup{{ID: shard, Nodes: ids}},
+			operator.Admin.ListBlockedGroups(c.newContext(), status.LeaderlessGroups))
 		for _, nodes := range [][]model.NodeID{ids[:2], {"node1", "node3", "node4", "node5"}} {
-			require.ErrorIs(c, operator.DeclareLost(c.newContext(), nodes), errNodeRunning)
+			require.ErrorIs(c, operator.Admin.DeclareLost(c.newContext(), nodes), admin.ErrNodeRunning)
 		}
 		require.Empty(c, operator.GetState().Losses)
 
 		declaredAt := operator.GetTime()
-		require.NoError(c, operator.DeclareLost(c.newContext(), ids))
+		require.NoError(c, operator.Admin.DeclareLost(c.newContext(), ids))
 		c.waitForShardLeaders(operator)
 		state := operator.GetState()
 		require.Len(c, state.Members, 6)
@@ -100,9 +101,9 @@ func TestEmptiedMetadataGroupContinuesFromARunningMember(t *testing.T) {
 		operator, ids := c.nodes[5], []model.NodeID{"node0", "node1", "node2"}
 		stream := c.openStream(c.nodes[4], operator)
 		c.emptyNodes(c.nodes[:3]...)
-		require.Equal(c, []*BlockedGroup{{ID: consensus.MetadataGroup, Nodes: ids}},
-			operator.ListBlockedGroups(c.newContext(), []consensus.GroupID{consensus.MetadataGroup}))
-		require.NoError(c, operator.DeclareLost(c.newContext(), ids))
+		require.Equal(c, []*admin.BlockedGroup{{ID: consensus.MetadataGroup, Nodes: ids}},
+			operator.Admin.ListBlockedGroups(c.newContext(), []consensus.GroupID{consensus.MetadataGroup}))
+		require.NoError(c, operator.Admin.DeclareLost(c.newContext(), ids))
 		c.requireProgress(c.nodes...)
 		require.Contains(c, c.nodes[0].GetState().Streams, stream.ID)
 	})

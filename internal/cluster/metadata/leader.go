@@ -312,3 +312,16 @@ func isClosed(channel <-chan struct{}) bool {
 		return false
 	}
 }
+
+// pingOverdueMembers records in the background which overdue members fail a ping. The caller must hold l.mutex.
+func (l *leader) pingOverdueMembers(ctx context.Context, current *state.State, now time.Duration) {
+	for _, member := range l.controller.ListOverdueMembers(current, now) {
+		go func() {
+			if len(l.Clock.PingMembers(ctx, []*state.Member{member}, state.LeaderCallTimeout)) == 0 {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				l.controller.RecordFailedPing(member.Process, now)
+			}
+		}()
+	}
+}

@@ -61,7 +61,7 @@ func TestMetadataReplicaThatWasDownDuringTheBackupStopsNoRestoredNode(t *testing
 		rollBackFounders := c.backUpFounders()
 		c.startNodes(omitted)
 		time.Sleep(time.Minute)
-		require.NoError(c, omitted.SetDraining(c.newContext(), founders[2].getID(), true))
+		require.NoError(c, omitted.Admin.SetDraining(c.newContext(), founders[2].getID(), true))
 		time.Sleep(30 * time.Second)
 		c.crashNodes(omitted)
 		rollBackFounders()

@@ -119,7 +119,7 @@ func TestMovedMajorityJoinsOnceASurvivorHasItAmongItsSeeds(t *testing.T) {
 		startWithoutWaiting(moved...)
 		time.Sleep(time.Minute)
 		require.True(c, survivor.Bootstrap.GetLastKnownState().Members["node0"].IsMoveWaiting)
-		require.ErrorContains(c, survivor.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}), "is running")
+		require.ErrorContains(c, survivor.Admin.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}), "is running")
 		c.crashNodes(survivor)
 		survivor.seeds = seeds
 		c.startNodes(survivor)
@@ -155,8 +155,9 @@ func TestDeclareLostFindsSurvivorsAtNewAddresses(t *testing.T) {
 			startWithoutWaiting(survivors...)
 			time.Sleep(10 * time.Second)
 			require.Equal(c, "copy1:1", survivors[0].Bootstrap.GetLastKnownState().GetAddress("node1"))
-			require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), []model.NodeID{"node1", "node2"}), "is running")
-			require.NoError(c, survivors[0].DeclareLost(c.newContext(), []model.NodeID{"node2"}))
+			require.ErrorContains(c, survivors[0].Admin.DeclareLost(c.newContext(), []model.NodeID{"node1", "node2"}),
+				"is running")
+			require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), []model.NodeID{"node2"}))
 			require.NoError(c, survivors[1].WaitUntilJoined(c.newContext()))
 			require.True(c, survivors[1].GetState().Streams[stream.ID].HasCopy("node1"))
 		})
@@ -329,7 +330,7 @@ func TestLaterMetadataReplicasLeaveTheRestoredClusterIntact(t *testing.T) {
 				c.startNodes(added...)
 				time.Sleep(time.Minute) // The record of the later group gets a version that the restored one lacks.
 				for _, index := range drainedIndexes {
-					require.NoError(c, added[0].SetDraining(c.newContext(), founders[index].getID(), true))
+					require.NoError(c, added[0].Admin.SetDraining(c.newContext(), founders[index].getID(), true))
 				}
 				time.Sleep(30 * time.Second)
 				require.Contains(c, added[0].Bootstrap.GetRecord().MetadataGroup.Voters, added[0].getID())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 )
@@ -16,10 +17,13 @@ func (s *Service) sendOperation(ctx context.Context, request control.Operation) 
 		return nil, fmt.Errorf("cannot reach the metadata leader: %w", err)
 	}
 	request.Caller, request.Version = s.config.Self.Process, s.GetState().Version
-	if request.IsCommand() {
-		return s.sendCommand(ctx, request)
+	sendAttempt := func(attempt *control.Operation) (*control.OperationResponse, error) {
+		return callLeader(ctx, s, operationMethod, attempt)
 	}
-	return callLeader(ctx, s, operationMethod, &request)
+	if request.IsCommand() {
+		return admin.SendCommand(ctx, request, s.GetTime, sendAttempt)
+	}
+	return sendAttempt(&request)
 }
 
 // executeOperation runs request on the leader. When it returns, GetState reflects the outcome.

@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -208,4 +209,12 @@ func (s *Service) listUnreachablePeers() []model.NodeID {
 		return *peers
 	}
 	return nil
+}
+
+// sleepAndMeasureDelay is host.Sleep, and updates s.schedulingDelay with the time by which it returns late.
+func (s *Service) sleepAndMeasureDelay(ctx context.Context, duration time.Duration) error {
+	dueTime := time.Now().Add(duration)
+	err := host.Sleep(ctx, duration)
+	s.schedulingDelay.Store(max(int64(min(time.Since(dueTime), time.Second)), s.schedulingDelay.Load()*7/8))
+	return err
 }

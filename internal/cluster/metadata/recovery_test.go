@@ -20,12 +20,12 @@ func TestTombstoneThatNamesARemovedNodeDoesNotBlockDeclareLost(t *testing.T) {
 		c.startNodes(c.nodes[3:6]...)
 		// The tombstones of node0 name node1 and node2.
 		operator := c.nodes[0]
-		require.NoError(c, operator.SetDraining(c.newContext(), operator.getID(), true))
+		require.NoError(c, operator.Admin.SetDraining(c.newContext(), operator.getID(), true))
 		time.Sleep(time.Minute)
 		c.removeNodes(operator, c.nodes[1:3]...)
 		time.Sleep(time.Minute)
 		c.crashNodes(c.nodes[3:6]...)
-		require.NoError(c, operator.DeclareLost(c.newContext(), []model.NodeID{"node3", "node4", "node5"}))
+		require.NoError(c, operator.Admin.DeclareLost(c.newContext(), []model.NodeID{"node3", "node4", "node5"}))
 		c.waitUntil("every shard has a leader", func() bool {
 			return !slices.ContainsFunc(operator.GetState().Shards, func(shard state.Group) bool { return shard.Leader == "" })
 		})
@@ -42,7 +42,7 @@ func TestDeclareLostSucceedsOnAMovedNodeWithoutAReplica(t *testing.T) {
 		}
 		startWithoutWaiting(moved...)
 		time.Sleep(10 * time.Second)
-		require.NoError(c, moved[3].DeclareLost(c.newContext(), []model.NodeID{"node1"}))
+		require.NoError(c, moved[3].Admin.DeclareLost(c.newContext(), []model.NodeID{"node1"}))
 		c.requireProgress(moved...)
 	})
 }
@@ -66,7 +66,7 @@ func TestForcedLeaderWithoutAStateFetchesItFromARunningMember(t *testing.T) {
 			}
 			startWithoutWaiting(restarted)
 			time.Sleep(5 * time.Second)
-			require.NoError(c, operator.DeclareLost(c.newContext(), lost))
+			require.NoError(c, operator.Admin.DeclareLost(c.newContext(), lost))
 			c.requireProgress(restarted, operator)
 			require.Contains(c, operator.GetState().Streams, stream.ID)
 		})

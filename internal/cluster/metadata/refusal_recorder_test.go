@@ -159,12 +159,12 @@ func TestRemovalWaitsForClosedPortsOrMarksTheLease(t *testing.T) {
 			c.startNodes(c.nodes...)
 			time.Sleep(time.Minute)
 			operator, removed := c.nodes[0], c.nodes[3]
-			require.NoError(t, operator.SetDraining(c.newContext(), removed.getID(), true))
+			require.NoError(t, operator.Admin.SetDraining(c.newContext(), removed.getID(), true))
 			time.Sleep(time.Minute)
 			if isCutOff {
 				c.world.Isolate(removed.server)
 			}
-			require.NoError(t, operator.RemoveNode(c.newContext(), removed.getID()))
+			require.NoError(t, operator.Admin.RemoveNode(c.newContext(), removed.getID()))
 			require.Equal(t, isCutOff, operator.GetState().Refusals.ContainsTime(operator.GetTime()))
 			require.Equal(t, isCutOff, removed.HasLease())
 		})

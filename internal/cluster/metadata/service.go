@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/consensus"
@@ -30,9 +31,11 @@ type Service struct {
 	Refusals *refusals.Recorder
 	// Bootstrap binds the data directory to the cluster.
 	Bootstrap *bootstrap.Node
-	machine   *machine
-	group     *consensus.Group
-	client    *consensus.Client
+	// Admin executes operators' commands.
+	Admin   *admin.Client
+	machine *machine
+	group   *consensus.Group
+	client  *consensus.Client
 	// leader is set while this node leads the metadata group.
 	leader atomic.Pointer[leader]
 	// hasCommittedInTerm is true from a leader's first commit until its Raft leadership ends.
@@ -91,9 +94,11 @@ func New(config bootstrap.Config) (*Service, error) {
 	s.Refusals = refusals.NewRecorder(s.Clock, s.GetState)
 	s.view.Store(&stateView{state: &state.State{}, replaced: make(chan struct{})})
 	var err error
-	if s.Bootstrap, err = bootstrap.Open(&s.config, s.describeMembership()); err != nil {
+	s.Bootstrap, err = bootstrap.Open(&s.config, s.describeMembership())
+	if err != nil {
 		return nil, err
 	}
+	s.Admin = admin.NewClient(s.buildAdminConfig())
 	s.client = consensus.NewClient(config.Transport, s.Bootstrap.ListLeaderAddresses)
 	s.client.GetMaxJitter = func() time.Duration {
 		return time.Duration(cmp.Or(len(s.GetState().Members), config.ExpectedNodeCount)) * state.RetryJitterPerNode
@@ -116,6 +121,14 @@ func (s *Service) describeMembership() bootstrap.Membership {
 		GetState: s.GetState, GetReplicaState: s.machine.getState, GetTime: s.GetTime, GetContactTime: s.contactAt.Load,
 		HasLeaderContact: s.hasLeaderContact, HasLease: s.HasLease, SendOperation: s.sendOperation,
 		IsLeader: func() bool { return s.leader.Load() != nil },
+	}
+}
+
+func (s *Service) buildAdminConfig() admin.Config {
+	return admin.Config{
+		Self: &s.config.Self, Bootstrap: s.Bootstrap, Clock: s.Clock, Consensus: s.config.Consensus,
+		Logger: s.config.Logger, Removed: s.removed, GetState: s.GetState, WaitForState: s.waitForState,
+		HasLeaderContact: s.hasLeaderContact, ExecuteOperation: s.executeOperation, AddLoss: s.AddLoss,
 	}
 }
 
@@ -147,7 +160,7 @@ func (s *Service) runMembership(ctx context.Context) error {
 	})
 	tasks.Go(func() error { return s.Bootstrap.MaintainRecord(ctx) })
 	tasks.Go(func() error { return s.Bootstrap.MaintainStateCopy(ctx) })
-	tasks.Go(func() error { return s.resumeLossRecovery(ctx) })
+	tasks.Go(func() error { return s.Admin.ResumeLossRecovery(ctx) })
 	tasks.Go(func() error {
 		if s.WaitUntilJoined(ctx) == nil {
 			s.probePeers(ctx)
@@ -244,4 +257,24 @@ func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
 	s.view.Store(&stateView{state: state, replaced: make(chan struct{})})
 	close(previous.replaced)
 	return nil
+}
+
+// declarePlacements tells package consensus where the groups of state belong.
+func (s *Service) declarePlacements(state *state.State) {
+	var readded []consensus.Peer
+	for _, removed := range state.Removed {
+		if member := state.Members[removed.Node]; member != nil {
+			readded = append(readded, consensus.Peer{Node: removed.Node, Address: member.Address})
+		}
+	}
+	for id, group := range state.IterateGroups {
+		placement := bootstrap.GetPlacement(state, group)
+		placement.Readded = readded
+		for _, node := range group.Voters {
+			if member := state.Members[node]; member != nil && member.IsDown {
+				placement.Down = append(placement.Down, node)
+			}
+		}
+		s.config.Consensus.SetPlacement(id, placement)
+	}
 }

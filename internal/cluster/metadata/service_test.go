@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 )
@@ -197,9 +197,10 @@ func TestConfigurationChangesReachEveryNode(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		require.ErrorIs(c, c.nodes[3].SetLimits(c.newContext(), model.Limits{Retention: -time.Hour}), control.ErrRejected)
-		require.NoError(c, c.nodes[3].SetLimits(c.newContext(), model.Limits{Retention: time.Hour}))
-		rules, err := c.nodes[3].ChangeIdentity(c.newContext(), control.IdentityChange{TagKeys: new([]string)})
+		require.ErrorIs(c, c.nodes[3].Admin.SetLimits(c.newContext(), model.Limits{Retention: -time.Hour}),
+			control.ErrRejected)
+		require.NoError(c, c.nodes[3].Admin.SetLimits(c.newContext(), model.Limits{Retention: time.Hour}))
+		rules, err := c.nodes[3].Admin.ChangeIdentity(c.newContext(), control.IdentityChange{TagKeys: new([]string)})
 		require.NoError(c, err)
 		c.requireProgress(c.nodes...)
 		for _, node := range c.nodes {
@@ -218,13 +219,13 @@ func TestClusterOutlivesItsSeeds(t *testing.T) {
 		c.startNodes(c.nodes...)
 		survivors := c.nodes[3:]
 		for _, seed := range c.nodes[:3] {
-			require.NoError(c, survivors[0].SetDraining(c.newContext(), seed.getID(), true))
+			require.NoError(c, survivors[0].Admin.SetDraining(c.newContext(), seed.getID(), true))
 			c.waitUntil("the seed is drained", func() bool {
 				status, err := survivors[0].GetClusterStatus(c.newContext())
 				require.NoError(c, err)
 				return slices.ContainsFunc(status.Nodes, func(node state.MemberStatus) bool { return node.IsDrained })
 			})
-			require.NoError(c, survivors[0].RemoveNode(c.newContext(), seed.getID()))
+			require.NoError(c, survivors[0].Admin.RemoveNode(c.newContext(), seed.getID()))
 			require.ErrorIs(c, c.waitForExit(seed), state.ErrRemoved)
 		}
 		c.requireProgress(survivors...)
@@ -243,15 +244,15 @@ func TestDeclareLostWithoutQuorum(t *testing.T) {
 			lostIDs := []model.NodeID{lost[0].getID(), lost[1].getID()}
 			stream := c.openStream(survivor, lost[0])
 			c.requireProgress(c.nodes...)
-			require.ErrorContains(c, survivor.DeclareLost(c.newContext(), lostIDs), "is running")
+			require.ErrorContains(c, survivor.Admin.DeclareLost(c.newContext(), lostIDs), "is running")
 			c.crashNodes(lost...)
 			if isSurvivorRestarted {
 				c.crashNodes(survivor)
 				survivor.start()
 			}
 			time.Sleep(10 * time.Second)
-			require.NoError(c, survivor.DeclareLost(c.newContext(), lostIDs))
-			require.NoError(c, survivor.DeclareLost(c.newContext(), lostIDs))
+			require.NoError(c, survivor.Admin.DeclareLost(c.newContext(), lostIDs))
+			require.NoError(c, survivor.Admin.DeclareLost(c.newContext(), lostIDs))
 			require.NoError(c, survivor.WaitUntilJoined(c.newContext()))
 			require.Equal(c, []state.Copy{{Node: survivor.getID()}}, survivor.GetState().Streams[stream.ID].Copies)
 
@@ -283,7 +284,7 @@ func TestDeclareLostKeepsVersionsThatSurvivingReplicaMissed(t *testing.T) {
 		c.world.Heal()
 		time.Sleep(5 * time.Second)
 		require.Empty(c, c.nodes[2].machine.getState().Streams)
-		require.NoError(c, c.nodes[3].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
+		require.NoError(c, c.nodes[3].Admin.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
 		c.requireProgress(c.nodes[2:]...)
 		require.Equal(c, stream, c.nodes[2].GetState().Streams[stream.ID])
 	})
@@ -296,7 +297,7 @@ func TestDeclareLostOfWholeMetadataGroup(t *testing.T) {
 		stream := c.openStream(c.nodes[3], c.nodes[4])
 		c.requireProgress(c.nodes...)
 		c.crashNodes(c.nodes[:3]...)
-		require.NoError(c, c.nodes[3].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
+		require.NoError(c, c.nodes[3].Admin.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1", "node2"}))
 		c.requireProgress(c.nodes[3:]...)
 		require.Equal(c, stream, c.nodes[5].GetState().Streams[stream.ID])
 	})
@@ -310,7 +311,8 @@ func TestInterruptedDeclareLostIsCompleted(t *testing.T) {
 		c.crashNodes(c.nodes[:2]...)
 		survivor, lost := c.nodes[2], []model.NodeID{"node0", "node1"}
 		state := survivor.GetState()
-		require.NoError(c, survivor.forceGroup(c.newContext(), state, consensus.MetadataGroup, &state.MetadataGroup, lost))
+		require.NoError(c, survivor.Admin.ForceGroup(c.newContext(), state, consensus.MetadataGroup, &state.MetadataGroup,
+			lost))
 		_, err := survivor.executeOperation(c.newContext(), control.Operation{DeclareLost: lost})
 		require.NoError(c, err)
 		c.waitForGroupLeaders(survivor)
@@ -323,7 +325,7 @@ func TestSurvivorsRestartRightAfterDeclareLost(t *testing.T) {
 		c.startNodes(c.nodes...)
 		time.Sleep(10 * time.Second)
 		c.crashNodes(c.nodes[2])
-		require.NoError(c, c.nodes[1].DeclareLost(c.newContext(), []model.NodeID{"node2"}))
+		require.NoError(c, c.nodes[1].Admin.DeclareLost(c.newContext(), []model.NodeID{"node2"}))
 		c.crashNodes(c.nodes[:2]...)
 		c.startNodes(c.nodes[:2]...)
 		c.waitForGroupLeaders(c.nodes[0])
@@ -339,29 +341,6 @@ func (c *testCluster) waitForGroupLeaders(node *testNode) {
 	})
 }
 
-func TestReplicaWithOldMembershipIsNotForced(t *testing.T) {
-	t.Parallel()
-	current := &state.State{Removed: []state.Replica{{Node: "node1"}, {Node: "node2"}}}
-	var status consensus.GroupStatus
-	for _, node := range []model.NodeID{"node0", "node1", "node2"} {
-		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
-	}
-	require.Len(t, listBlockingNodes(current, &state.Group{Voters: []model.NodeID{"node0"}}, status), 2)
-	require.Empty(t, listBlockingNodes(current, &state.Group{Voters: []model.NodeID{"node0", "node1"}}, status))
-}
-
-func TestVoterThatLeftAndIsDesiredAgainDoesNotPreventForcing(t *testing.T) {
-	t.Parallel()
-	current := statetest.NewState(t, 4)
-	control.DeleteMember(current, "node2")
-	var status consensus.GroupStatus
-	for _, node := range []model.NodeID{"node1", "node2", "node3"} {
-		status.Replicas = append(status.Replicas, consensus.ReplicaStatus{Peer: consensus.Peer{Node: node}})
-	}
-	group := &state.Group{Voters: []model.NodeID{"node0", "node1"}, Desired: []model.NodeID{"node1", "node3", "node0"}}
-	require.Equal(t, []model.NodeID{"node2"}, listBlockingNodes(current, group, status))
-}
-
 func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, 3, func(c *testCluster) {
@@ -372,12 +351,12 @@ func TestReaddedNodeIsNotTreatedAsLost(t *testing.T) {
 		// A replica that replaces the lost one on the same node inherits its store ID.
 		status := c.nodes[0].group.GetStatus()
 		status.Leader = ""
-		require.Equal(c, []model.NodeID{"node2"}, listBlockingNodes(state, &state.MetadataGroup, status))
+		require.Equal(c, []model.NodeID{"node2"}, admin.ListBlockingNodes(state, &state.MetadataGroup, status))
 		readded := c.nodes[2].self
 		readded.Process.StoreID += 1000
 		require.NoError(c, control.RegisterMember(state,
 			&control.Registration{Member: readded, LatestFormat: model.LatestFormatVersion}))
-		require.Empty(c, listBlockingNodes(state, &state.MetadataGroup, status))
+		require.Empty(c, admin.ListBlockingNodes(state, &state.MetadataGroup, status))
 	})
 }
 
@@ -400,7 +379,7 @@ func TestCallsOfARemovedProcessAreRefused(t *testing.T) {
 
 		c.world.Isolate(lost.server)
 		time.Sleep(10 * time.Second)
-		require.NoError(c, survivor.DeclareLost(c.newContext(), []model.NodeID{"node2"}))
+		require.NoError(c, survivor.Admin.DeclareLost(c.newContext(), []model.NodeID{"node2"}))
 		_, err = method.Call(c.newContext(), client, survivor.self.GetPeer(), &transport.Empty{})
 		require.ErrorContains(c, err, `"node2" was removed`)
 		c.world.Heal()
@@ -415,7 +394,7 @@ func TestPartitionedMajorityStopsAfterItWasDeclaredLost(t *testing.T) {
 		c.requireProgress(c.nodes...)
 		c.world.Isolate(c.nodes[2].server)
 		time.Sleep(10 * time.Second)
-		require.NoError(c, c.nodes[2].DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
+		require.NoError(c, c.nodes[2].Admin.DeclareLost(c.newContext(), []model.NodeID{"node0", "node1"}))
 		c.openStream(c.nodes[0], c.nodes[1])
 		c.world.Heal()
 		require.ErrorIs(c, c.waitForExit(c.nodes[0]), state.ErrRemoved)
@@ -430,9 +409,9 @@ func TestRemovalOfTheOwnNodeWaitsUntilItIsNoMember(t *testing.T) {
 	runClusterTest(t, 4, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		removed := c.nodes[3]
-		require.NoError(c, removed.SetDraining(c.newContext(), removed.getID(), true))
+		require.NoError(c, removed.Admin.SetDraining(c.newContext(), removed.getID(), true))
 		time.Sleep(time.Minute)
-		require.NoError(c, removed.RemoveNode(c.newContext(), removed.getID()))
+		require.NoError(c, removed.Admin.RemoveNode(c.newContext(), removed.getID()))
 		leader, _ := c.findLeader()
 		require.Nil(c, leader.machine.getState().Members[removed.getID()])
 		require.ErrorIs(c, c.waitForExit(removed), state.ErrRemoved)

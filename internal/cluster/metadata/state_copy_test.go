@@ -48,7 +48,7 @@ func (c *testCluster) recoverFromStaleCopy(
 		require.NoError(c, host.WriteFile(node.config.Host.Disk, node.config.GetStateCopyPath(), stale))
 	}
 	c.restartSurvivors(survivors...)
-	require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+	require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), lost))
 	return survivors[0].GetState()
 }
 
@@ -67,7 +67,7 @@ func TestRestartedSurvivorsContinueFromTheirCopyOfTheMetadata(t *testing.T) {
 				lost = lost[:state.GroupSize-emptiedCount]
 			}
 			declaredAt := last.Time.Add(5 * time.Second)
-			require.NoError(c, survivors[2].DeclareLost(c.newContext(), lost))
+			require.NoError(c, survivors[2].Admin.DeclareLost(c.newContext(), lost))
 			c.requireProgress(c.nodes[state.GroupSize-emptiedCount:]...)
 			state := survivors[0].GetState()
 			require.Contains(c, state.Streams, stream.ID)
@@ -84,7 +84,7 @@ func TestStaleCopyRestoresNoEarlierRetention(t *testing.T) {
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		const retention = 1000 * time.Hour
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
-			return survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention})
+			return survivors[0].Admin.SetLimits(c.newContext(), model.Limits{Retention: retention})
 		})
 		require.Equal(c, retention, state.Limits.Retention)
 	})
@@ -94,7 +94,7 @@ func TestStaleCopyKeepsALaterDrain(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
-			return survivors[0].SetDraining(c.newContext(), "node5", true)
+			return survivors[0].Admin.SetDraining(c.newContext(), "node5", true)
 		})
 		require.True(c, state.Members["node5"].IsDraining)
 	})
@@ -104,7 +104,8 @@ func TestStaleCopyKeepsALaterServiceLimit(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
-			return survivors[0].SetServiceLimit(c.newContext(), control.ServiceLimitChange{Service: "batch", Mode: quota.Fixed})
+			return survivors[0].Admin.SetServiceLimit(c.newContext(),
+				control.ServiceLimitChange{Service: "batch", Mode: quota.Fixed})
 		})
 		require.True(c, state.ServiceLimits["batch"].IsActive())
 	})
@@ -114,8 +115,8 @@ func TestStaleCopyKeepsTheEndOfADrainAndOfAServiceLimit(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		setOverrides := func(isDraining bool, mode quota.Mode) error {
-			return errors.Join(survivors[0].SetDraining(c.newContext(), "node5", isDraining),
-				survivors[0].SetServiceLimit(c.newContext(), control.ServiceLimitChange{Service: "batch", Mode: mode}))
+			return errors.Join(survivors[0].Admin.SetDraining(c.newContext(), "node5", isDraining),
+				survivors[0].Admin.SetServiceLimit(c.newContext(), control.ServiceLimitChange{Service: "batch", Mode: mode}))
 		}
 		require.NoError(c, setOverrides(true, quota.Fixed))
 		time.Sleep(10 * time.Second)
@@ -132,10 +133,10 @@ func TestRecoveryWaitsForAMemberThatMayHaveANewerCopy(t *testing.T) {
 		stream := c.openStream(survivors[1], survivors[2])
 		time.Sleep(2 * time.Second)
 		c.restartSurvivors(survivors[0])
-		require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), lost), "node4")
+		require.ErrorContains(c, survivors[0].Admin.DeclareLost(c.newContext(), lost), "node4")
 		startWithoutWaiting(survivors[1:]...)
 		time.Sleep(5 * time.Second)
-		require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+		require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), lost))
 		c.requireProgress(survivors...)
 		require.Contains(c, survivors[0].GetState().Streams, stream.ID)
 	})
@@ -146,7 +147,7 @@ func TestRunningMemberTakesPrecedenceOverACopy(t *testing.T) {
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		c.crashNodes(c.nodes[:5]...)
 		startWithoutWaiting(survivors[:2]...)
-		require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost))
+		require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), lost))
 		c.requireProgress(survivors...)
 		require.Empty(c, survivors[0].GetState().Losses)
 	})
@@ -160,7 +161,7 @@ func TestDamagedCopiesAreNotUsed(t *testing.T) {
 			require.NoError(c, host.WriteFile(node.config.Host.Disk, node.config.GetStateCopyPath(), []byte("damaged")))
 		}
 		c.restartSurvivors(survivors...)
-		require.ErrorContains(c, survivors[0].DeclareLost(c.newContext(), lost), "no copy of the metadata")
+		require.ErrorContains(c, survivors[0].Admin.DeclareLost(c.newContext(), lost), "no copy of the metadata")
 	})
 }
 
@@ -185,7 +186,7 @@ func TestRestartedSurvivorsRecoverDestroyedMetadataAfterAMigration(t *testing.T)
 		c.migrateWithoutLastNode()
 		survivors = survivors[:2]
 		c.restartSurvivors(survivors...)
-		require.NoError(c, survivors[0].DeclareLost(c.newContext(), append(lost, "node5")))
+		require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), append(lost, "node5")))
 	})
 }
 
@@ -224,7 +225,7 @@ func TestStaleReplicaRestoresNoEarlierRetention(t *testing.T) {
 		runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 			const retention = 1000 * time.Hour
 			c.crashNodes(c.nodes[2])
-			require.NoError(c, survivors[0].SetLimits(c.newContext(), model.Limits{Retention: retention}))
+			require.NoError(c, survivors[0].Admin.SetLimits(c.newContext(), model.Limits{Retention: retention}))
 			time.Sleep(7 * time.Second)
 			for _, node := range survivors {
 				node.stop()
@@ -233,7 +234,7 @@ func TestStaleReplicaRestoresNoEarlierRetention(t *testing.T) {
 				}
 			}
 			c.restartSurvivors(c.nodes[2:]...)
-			require.NoError(c, survivors[0].DeclareLost(c.newContext(), lost[:2]))
+			require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), lost[:2]))
 			require.Equal(c, retention, survivors[0].GetState().Limits.Retention)
 		})
 	}
@@ -275,7 +276,7 @@ func TestStaleCopyWithANewerRecordKeepsItsLossRange(t *testing.T) {
 	t.Parallel()
 	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
 		state := c.recoverFromStaleCopy(survivors, lost, func() error {
-			return survivors[0].SetLimits(c.newContext(), model.Limits{Retention: 1000 * time.Hour})
+			return survivors[0].Admin.SetLimits(c.newContext(), model.Limits{Retention: 1000 * time.Hour})
 		})
 		require.NotEmpty(c, state.Losses)
 	})

@@ -18,7 +18,7 @@ type Load struct {
 	// Delay is the time for which the oldest request has waited for its scan and its commit.
 	Delay        time.Duration
 	IsMemoryFull bool
-	// SpanCount counts the acknowledged spans, and MaxSpanRate is metadata.State.MaxSpanRate.
+	// SpanCount counts the acknowledged spans, and MaxSpanRate is state.State.MaxSpanRate.
 	SpanCount   uint64
 	MaxSpanRate float64
 	// Refusal, unless nil, is the reason for which every request is refused.

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/control"
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -44,10 +44,10 @@ func adaptCommand(serve query.Route) query.Route {
 				return query.NewError(http.StatusBadRequest,
 					"%s is %.40q, expected an unsigned integer", api.BaseVersionHeader, text)
 			}
-			request = request.WithContext(metadata.WithBaseVersion(request.Context(), version))
+			request = request.WithContext(admin.WithBaseVersion(request.Context(), version))
 		}
 		err := serve(request, output)
-		if stale, isStale := errors.AsType[*metadata.StaleBaseError](err); isStale {
+		if stale, isStale := errors.AsType[*admin.StaleBaseError](err); isStale {
 			output.SetHeader(api.BaseVersionHeader, strconv.FormatUint(stale.Version, 10))
 			return query.NewError(http.StatusConflict, "%v", err)
 		}
@@ -56,9 +56,9 @@ func adaptCommand(serve query.Route) query.Route {
 }
 
 // describePartialChange adds the applied part of a request to the error of its remainder. It hides a
-// metadata.StaleBaseError, after which the client would apply that part again.
+// admin.StaleBaseError, after which the client would apply that part again.
 func describePartialChange(err error, appliedPart string) error {
-	if _, isStale := errors.AsType[*metadata.StaleBaseError](err); isStale {
+	if _, isStale := errors.AsType[*admin.StaleBaseError](err); isStale {
 		err = errors.New("another command or a change of the metadata leader interrupted the request")
 	}
 	return fmt.Errorf("%w; %s", err, appliedPart)
@@ -142,8 +142,8 @@ func (s *server) applySettingsWithoutDeletion(
 				"a retention of %v instead of %v deletes data: to confirm it, repeat the request with the header %s: %d",
 				api.Duration(limits.Retention), api.Duration(current), api.BaseVersionHeader, state.Version)
 		}
-		err = s.applySettings(metadata.WithBaseVersion(ctx, state.Version), limits, identity)
-		if _, isStale := errors.AsType[*metadata.StaleBaseError](err); !isStale {
+		err = s.applySettings(admin.WithBaseVersion(ctx, state.Version), limits, identity)
+		if _, isStale := errors.AsType[*admin.StaleBaseError](err); !isStale {
 			return err
 		}
 	}
@@ -156,15 +156,15 @@ func (s *server) applySettings(ctx context.Context, limits model.Limits, identit
 		if err = cmp.Or(err, control.CheckSettings(state, limits, identity)); err != nil {
 			return fmt.Errorf("change the settings: %w", err)
 		}
-		limitsContext = metadata.WithLaterIdentityChange(ctx)
+		limitsContext = admin.WithLaterIdentityChange(ctx)
 	}
 	if limits != (model.Limits{}) {
-		if err := s.config.Metadata.SetLimits(limitsContext, limits); err != nil {
+		if err := s.config.Commands.SetLimits(limitsContext, limits); err != nil {
 			return fmt.Errorf("change limits: %w", err)
 		}
 	}
 	if identity != (control.IdentityChange{}) {
-		if _, err := s.config.Metadata.ChangeIdentity(ctx, identity); err != nil {
+		if _, err := s.config.Commands.ChangeIdentity(ctx, identity); err != nil {
 			if limits != (model.Limits{}) {
 				err = describePartialChange(err, "the other settings were applied")
 			}
@@ -235,7 +235,7 @@ func (s *server) changeNodes(request *http.Request, output *query.ResponseStream
 func (s *server) applyNodeAction(ctx context.Context, action api.NodeAction, nodes []model.NodeID) (err error) {
 	nodes = listDistinctNodes(nodes)
 	if action == api.DeclareNodesLost {
-		return s.config.Metadata.DeclareLost(ctx, nodes)
+		return s.config.Commands.DeclareLost(ctx, nodes)
 	}
 	if !slices.Contains([]api.NodeAction{api.DrainNodes, api.UndrainNodes, api.RemoveNodes}, action) {
 		return query.NewError(http.StatusNotFound, "action %.80q is not drain, undrain, remove or declare-lost", action)
@@ -250,11 +250,11 @@ func (s *server) applyNodeAction(ctx context.Context, action api.NodeAction, nod
 		nodes = append(slices.Delete(nodes, index, index+1), s.config.Node)
 	}
 	for index, node := range nodes {
-		ctx := metadata.WithLaterNodeChanges(ctx, nodes[index+1:])
+		ctx := admin.WithLaterNodeChanges(ctx, nodes[index+1:])
 		if action == api.RemoveNodes {
-			err = s.config.Metadata.RemoveNode(ctx, node)
+			err = s.config.Commands.RemoveNode(ctx, node)
 		} else {
-			err = s.config.Metadata.SetDraining(ctx, node, action == api.DrainNodes)
+			err = s.config.Commands.SetDraining(ctx, node, action == api.DrainNodes)
 		}
 		if err != nil && index > 0 {
 			err = describePartialChange(err, fmt.Sprintf("the action was applied to %q", nodes[:index]))

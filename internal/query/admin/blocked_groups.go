@@ -5,19 +5,19 @@ import (
 	"slices"
 	"strings"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/query/api"
 )
 
 // diagnoseBlockedGroups puts the remedy for groups first, because the other problems follow from them.
-func diagnoseBlockedGroups(status *api.Status, groups []*metadata.BlockedGroup) {
+func diagnoseBlockedGroups(status *api.Status, groups []*admin.BlockedGroup) {
 	if len(groups) == 0 {
 		return
 	}
 	status.Summary += " The exception is data that only the emptied or damaged disks held."
 	for _, hasReplica := range []bool{true, false} {
-		selected := slices.DeleteFunc(slices.Clone(groups), func(group *metadata.BlockedGroup) bool {
+		selected := slices.DeleteFunc(slices.Clone(groups), func(group *admin.BlockedGroup) bool {
 			return group.HasReplica != hasReplica
 		})
 		if len(selected) > 0 {
@@ -27,9 +27,9 @@ func diagnoseBlockedGroups(status *api.Status, groups []*metadata.BlockedGroup) 
 }
 
 // describeBlockedGroups requires that groups are equal in HasReplica, and are either the metadata group or shards.
-func describeBlockedGroups(members []api.Node, groups []*metadata.BlockedGroup) api.Problem {
+func describeBlockedGroups(members []api.Node, groups []*admin.BlockedGroup) api.Problem {
 	nodes := joinNodeIDs(members, func(node api.Node) bool {
-		return slices.ContainsFunc(groups, func(group *metadata.BlockedGroup) bool {
+		return slices.ContainsFunc(groups, func(group *admin.BlockedGroup) bool {
 			return slices.Contains(group.Nodes, node.ID)
 		})
 	})
@@ -50,7 +50,7 @@ func describeBlockedGroups(members []api.Node, groups []*metadata.BlockedGroup) 
 }
 
 // formatGroupSubject returns the names of groups with the verb "have".
-func formatGroupSubject(groups []*metadata.BlockedGroup) string {
+func formatGroupSubject(groups []*admin.BlockedGroup) string {
 	if groups[0].ID == consensus.MetadataGroup {
 		return "The metadata has"
 	}

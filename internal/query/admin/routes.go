@@ -9,9 +9,9 @@ package admin
 import (
 	"context"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/control"
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -22,13 +22,17 @@ import (
 type Metadata interface {
 	query.Metadata
 	GetClusterStatus(ctx context.Context) (*state.ClusterStatus, error)
-	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*metadata.BlockedGroup
+	WaitUntilJoined(ctx context.Context) error
+}
+
+// Commands is the part of admin.Client that this package uses.
+type Commands interface {
+	ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*admin.BlockedGroup
 	SetLimits(ctx context.Context, limits model.Limits) error
 	ChangeIdentity(ctx context.Context, change control.IdentityChange) (*model.IdentityRules, error)
 	SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
-	WaitUntilJoined(ctx context.Context) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
 }
 
@@ -42,6 +46,7 @@ type Bootstrap interface {
 type Config struct {
 	Node      model.NodeID
 	Metadata  Metadata
+	Commands  Commands
 	Bootstrap Bootstrap
 	Transport *transport.Transport
 	// GetDiskShortage returns state.NodeStatus.DiskShortage of this node.

@@ -77,7 +77,7 @@ func (s *server) changeServiceLimit(request *http.Request, output *query.Respons
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
 	defer cancel()
-	if err := s.config.Metadata.SetServiceLimit(ctx, change); err != nil {
+	if err := s.config.Commands.SetServiceLimit(ctx, change); err != nil {
 		return fmt.Errorf("change the limit of service %q: %w", body.Service, err)
 	}
 	return output.AppendJSON(body)

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/cluster/admin"
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/cluster/metadata"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/query"
@@ -39,9 +39,9 @@ func (s *server) serveStatus(request *http.Request, output *query.ResponseStream
 	if err != nil {
 		hasLeader := make(chan bool, 1)
 		go func() { hasLeader <- s.isLeaderServingReads(request.Context()) }()
-		blockedGroups := make(chan []*metadata.BlockedGroup, 1)
+		blockedGroups := make(chan []*admin.BlockedGroup, 1)
 		go func() {
-			blockedGroups <- s.config.Metadata.ListBlockedGroups(request.Context(), []consensus.GroupID{consensus.MetadataGroup})
+			blockedGroups <- s.config.Commands.ListBlockedGroups(request.Context(), []consensus.GroupID{consensus.MetadataGroup})
 		}()
 		status.Nodes = s.pingMembers(request.Context(), state)
 		if shortage := s.config.GetDiskShortage(); shortage != "" {
@@ -62,7 +62,7 @@ func (s *server) serveStatus(request *http.Request, output *query.ResponseStream
 	}
 	status.Notices = listNotices(cluster, state)
 	diagnoseCluster(status, cluster, state)
-	diagnoseBlockedGroups(status, s.config.Metadata.ListBlockedGroups(request.Context(), cluster.LeaderlessGroups))
+	diagnoseBlockedGroups(status, s.config.Commands.ListBlockedGroups(request.Context(), cluster.LeaderlessGroups))
 	diagnoseExport(status, cluster, state)
 	diagnoseServices(status, state)
 	return output.AppendJSON(status)

@@ -1,4 +1,4 @@
-package metadata
+package admin
 
 import (
 	"context"
@@ -19,7 +19,8 @@ import (
 // its replicas lack. It does not continue by itself, because the previous disks may only be unmounted, or may still be
 // repaired. The operator gives them up with DeclareLost, and the nodes stay members.
 
-var errNodeRunning = errors.New("is running: stop it first, or drain it instead")
+// ErrNodeRunning is part of the rejection of DeclareLost for a node that answers.
+var ErrNodeRunning = errors.New("is running: stop it first, or drain it instead")
 
 // BlockedGroup is a Raft group whose nodes are all running, and that waits for DeclareLost.
 type BlockedGroup struct {
@@ -31,24 +32,24 @@ type BlockedGroup struct {
 }
 
 // ListBlockedGroups probes the groups in ids, and returns those that are blocked.
-func (s *Service) ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*BlockedGroup {
-	current := s.Bootstrap.GetLastKnownState()
+func (c *Client) ListBlockedGroups(ctx context.Context, ids []consensus.GroupID) []*BlockedGroup {
+	current := c.config.Bootstrap.GetLastKnownState()
 	groups := maps.Collect(current.IterateGroups)
 	return transport.CallEach(ctx, ids, state.PeerCallTimeout,
 		func(ctx context.Context, id consensus.GroupID) (*BlockedGroup, error) {
 			if groups[id] == nil || len(groups[id].Voters) == 0 {
 				return nil, nil
 			}
-			return s.probeGroup(ctx, current, id, groups[id]), nil
+			return c.probeGroup(ctx, current, id, groups[id]), nil
 		})
 }
 
 // probeGroup returns nil unless group is blocked.
-func (s *Service) probeGroup(
+func (c *Client) probeGroup(
 	ctx context.Context, current *state.State, id consensus.GroupID, group *state.Group,
 ) *BlockedGroup {
 	members := current.LookUpMembers(group.ListNodes())
-	blockage := s.config.Consensus.FindBlockage(ctx, id, listPeers(members))
+	blockage := c.config.Consensus.FindBlockage(ctx, id, listPeers(members))
 	if blockage == nil {
 		return nil
 	}
@@ -56,7 +57,7 @@ func (s *Service) probeGroup(
 	isFounder := func(ping *clock.Ping) bool {
 		return slices.Contains(group.Founders, state.Replica{Node: ping.Process.Node, StoreID: ping.Process.StoreID})
 	}
-	pings := s.Clock.PingMembers(ctx, members, state.PeerCallTimeout)
+	pings := c.config.Clock.PingMembers(ctx, members, state.PeerCallTimeout)
 	hasHistory := blockage.HasReplica || blockage.HasQuarantine
 	if len(pings) < len(members) || !hasHistory && slices.ContainsFunc(pings, isFounder) {
 		return nil
@@ -76,9 +77,9 @@ func listPeers(members []*state.Member) (peers []consensus.Peer) {
 
 // restartBlockedGroups forces the blocked groups whose BlockedGroup.Nodes are all among nodes. It returns rejection,
 // and changes nothing, if one of nodes belongs to no such group.
-func (s *Service) restartBlockedGroups(ctx context.Context, nodes []model.NodeID, rejection error) error {
-	state := s.Bootstrap.GetLastKnownState()
-	groups := slices.DeleteFunc(s.ListBlockedGroups(ctx, slices.Sorted(maps.Keys(maps.Collect(state.IterateGroups)))),
+func (c *Client) restartBlockedGroups(ctx context.Context, nodes []model.NodeID, rejection error) error {
+	state := c.config.Bootstrap.GetLastKnownState()
+	groups := slices.DeleteFunc(c.ListBlockedGroups(ctx, slices.Sorted(maps.Keys(maps.Collect(state.IterateGroups)))),
 		func(group *BlockedGroup) bool {
 			return slices.ContainsFunc(group.Nodes, func(node model.NodeID) bool { return !slices.Contains(nodes, node) })
 		})
@@ -88,30 +89,31 @@ func (s *Service) restartBlockedGroups(ctx context.Context, nodes []model.NodeID
 		}
 	}
 	if groups[0].ID == consensus.MetadataGroup {
-		state, err := s.substituteStateCopy(ctx, state, nil)
+		state, err := c.substituteStateCopy(ctx, state, nil)
 		if err != nil {
 			return err
 		}
-		return s.forceBlockedGroup(ctx, state, groups[0])
+		return c.forceBlockedGroup(ctx, state, groups[0])
 	}
 	// A shard that continues from a replica marks its own losses.
 	if slices.ContainsFunc(groups, func(group *BlockedGroup) bool { return !group.HasReplica }) {
-		if err := s.AddLoss(ctx, model.TimeRange{From: state.Settings.Origin, To: s.GetTime() + 1}); err != nil {
+		if err := c.config.AddLoss(ctx,
+			model.TimeRange{From: state.Settings.Origin, To: c.config.Clock.GetTime() + 1}); err != nil {
 			return err
 		}
 	}
 	var shards errgroup.Group
 	for _, group := range groups {
-		shards.Go(func() error { return s.forceBlockedGroup(ctx, state, group) })
+		shards.Go(func() error { return c.forceBlockedGroup(ctx, state, group) })
 	}
 	return shards.Wait()
 }
 
-func (s *Service) forceBlockedGroup(ctx context.Context, current *state.State, blocked *BlockedGroup) error {
+func (c *Client) forceBlockedGroup(ctx context.Context, current *state.State, blocked *BlockedGroup) error {
 	// A group without voters continues from any member that has a replica, and needs the responses of all.
 	group := &state.Group{Founders: current.MetadataGroup.Founders}
 	if blocked.HasReplica {
 		group = maps.Collect(current.IterateGroups)[blocked.ID]
 	}
-	return s.forceGroup(ctx, current, blocked.ID, group, nil)
+	return c.ForceGroup(ctx, current, blocked.ID, group, nil)
 }

@@ -1,4 +1,4 @@
-package metadata
+package admin
 
 import (
 	"context"
@@ -46,9 +46,9 @@ func getClientBaseVersion(ctx context.Context) (version uint64, isSet bool) {
 }
 
 // checkClientWaiting precedes a change that needs no leader. A client that sets base versions must have answered once.
-func (s *Service) checkClientWaiting(ctx context.Context) error {
+func (c *Client) checkClientWaiting(ctx context.Context) error {
 	if version, isSet := getClientBaseVersion(ctx); isSet && version == 0 {
-		return &StaleBaseError{Version: max(s.GetState().Version, 1)}
+		return &StaleBaseError{Version: max(c.config.GetState().Version, 1)}
 	}
 	return ctx.Err()
 }

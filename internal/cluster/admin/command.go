@@ -1,4 +1,4 @@
-package metadata
+package admin
 
 import (
 	"context"
@@ -6,17 +6,22 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/control"
+	"flowdedup/internal/platform/model"
 )
 
 // maxCommandLifetime is the time to the deadline of a command whose context has no earlier one.
 const maxCommandLifetime = time.Minute
 
-// sendCommand sends request until the leader has applied or rejected it.
-func (s *Service) sendCommand(ctx context.Context, request control.Operation) (*control.OperationResponse, error) {
+// SendCommand sends request until the leader has applied or rejected it. getTime returns cluster time, and callLeader
+// delivers one attempt.
+func SendCommand(
+	ctx context.Context, request control.Operation, getTime func() model.Time,
+	callLeader func(*control.Operation) (*control.OperationResponse, error),
+) (*control.OperationResponse, error) {
 	// The ID stays the same with a new deadline, which a step of cluster time or an unset clock makes necessary.
 	id := rand.Uint64()
 	baseVersion, isSetByClient := getClientBaseVersion(ctx)
-	for now := s.GetTime(); ; {
+	for now := getTime(); ; {
 		lifetime := maxCommandLifetime
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			lifetime = min(lifetime, time.Until(deadline))
@@ -24,7 +29,7 @@ func (s *Service) sendCommand(ctx context.Context, request control.Operation) (*
 		request.Command = &control.CommandHeader{
 			ID: id, Deadline: now.Add(lifetime), BaseVersion: baseVersion, LaterSubjects: getLaterSubjects(ctx),
 		}
-		response, err := callLeader(ctx, s, operationMethod, &request)
+		response, err := callLeader(&request)
 		switch {
 		case err != nil:
 			return nil, err
@@ -36,7 +41,7 @@ func (s *Service) sendCommand(ctx context.Context, request control.Operation) (*
 		case isSetByClient && (response.IsSuperseded || request.DeclareLost == nil):
 			return nil, &StaleBaseError{Version: response.Version}
 		default:
-			baseVersion, now = response.Version, max(now, s.GetTime())
+			baseVersion, now = response.Version, max(now, getTime())
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err

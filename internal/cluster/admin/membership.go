@@ -1,4 +1,4 @@
-package metadata
+package admin
 
 import (
 	"context"
@@ -10,21 +10,21 @@ import (
 )
 
 // SetDraining starts or cancels the handover of node's work. See MemberStatus.IsDrained.
-func (s *Service) SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error {
-	_, err := s.executeOperation(ctx,
+func (c *Client) SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error {
+	_, err := c.config.ExecuteOperation(ctx,
 		control.Operation{SetDraining: &control.DrainChange{Node: node, IsDraining: isDraining}})
 	return err
 }
 
 // RemoveNode makes a drained node close its OTLP ports and leave the cluster once its last streams are copied.
 // It waits for that, even if node is this node, whose process then stops.
-func (s *Service) RemoveNode(ctx context.Context, node model.NodeID) error {
-	if _, err := s.executeOperation(ctx, control.Operation{RemoveNode: &node}); err != nil {
+func (c *Client) RemoveNode(ctx context.Context, node model.NodeID) error {
+	if _, err := c.config.ExecuteOperation(ctx, control.Operation{RemoveNode: &node}); err != nil {
 		return err
 	}
-	if node == s.config.Self.Process.Node {
+	if node == c.config.Self.Process.Node {
 		// A node can learn of its removal from a record, and then never has a state without itself.
-		return notify.Wait(ctx, s.removed)
+		return notify.Wait(ctx, c.config.Removed)
 	}
-	return s.waitForState(ctx, func(state *state.State) bool { return state.Members[node] == nil })
+	return c.config.WaitForState(ctx, func(state *state.State) bool { return state.Members[node] == nil })
 }
