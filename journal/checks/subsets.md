@@ -5,7 +5,7 @@ stored spans. It detected a planted verdict. All runs had three nodes on a busy 
 
 | Promise | Run | Result |
 |---|---|---|
-| No torn trace of a known flow is `new`; other flows are `new` in their first bucket | Seven runs of 24 Go SDK processes, four of them through six agents. Clients crashed or overflowed their queues, and in six runs a node was killed, paused or cut off for 40 s. 21,000 torn traces. | All 10,888 records agree. No false `new`. |
+| No torn trace of a known flow is `new`; other flows are `new` in their first bucket | Seven runs of 24 Go SDK processes, four of them through six agents. Clients crashed or overflowed their queues, and in six runs a node was killed, paused or cut off for 40 s. 21,000 torn traces. | All 10,888 records agree. No false `new`. In two direct runs, clients lost or delayed 25 of 130 real flows. |
 | The rule under each identity setting | Two runs (the second on 4cb737ca) of 910 random flows with ten tears each: ignore and name rules, bands, `max_sibling_count`, tag keys, shared span IDs, external parents, four identity changes | No false `new`. Of 11,043 records, 15 differ (below). |
 | The rule on real traces | 4cb737ca and the fixes after it. All captures, and six tears of each flow. | All 1,781 and 1,646 records agree. |
 | Truncated shapes and cut labels | 70 cases with up to 120,000 spans | No torn trace is `new`. [One bug](../bugs/unnamed-omitted-services.md) is fixed. Six new flows are subsets: the known issue "Subsets". |
@@ -17,6 +17,7 @@ stored spans. It detected a planted verdict. All runs had three nodes on a busy 
 | A search finds every stored trace by its tags | 545 searches by the tags that the route shows on 34 traces, 22 of them only linked, with every type of value | All found, none twice |
 | UNAVAILABLE without a quorum | Two nodes killed while the overview was open | **The page blamed its own node for 7 s**, because that status took 9 s. Fixed: its timeout exceeds the node's. |
 | Retry, Back, "First seen", expiry in `explain`, `--tag` | Six failed loads, three ways back, and variations | As specified |
+| An acknowledged trace is readable whole in its period, and its late spans apart | 971323d4. 19,000 reads of 4,700 traces on all live nodes, with one node killed or paused for 36 s | No missing, extra or changed span, and no error status. Open traces and late spans lag by under the permitted 5 s. Two connections failed in the run with the kill. The slowest read took 10.9 s, in an earlier run with a pause. |
 
 ## Differences that remain
 
