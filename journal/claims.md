@@ -17,7 +17,7 @@ and retries, the first claim of a flow must win once, and a bucket may have 1,00
 The cache is relative to the folded rows, and a restart replays the journal. The limits (32,768 flows or 8 MiB of
 journal per shard) bound memory and replay time when a bucket has a million flows. Reads of an unfinished bucket
 overlay the cache on a snapshot. A fold between the two would make a count go backward, so the read compares fold
-numbers and retries.
+numbers and retries. [The table of counts](counts-table.md) later made those limits follow the memory budget.
 
 Claims are packed by hand, about 40 bytes each, and decoded without allocation. Applying them took 1.8 CPU-s of a
 107 CPU-s profile (three nodes, 200,000 spans/s, four 15 s buckets).
