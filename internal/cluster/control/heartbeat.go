@@ -16,6 +16,9 @@ type Heartbeat struct {
 	Status    state.NodeStatus
 	// TermID is the State.GetTermID of the state with Version.
 	TermID uint64 `cbor:",omitempty"`
+	// GroupedPartitions and GroupedCheckpoints are set only between GroupProgress and UngroupProgress.
+	GroupedPartitions  []partitionGroup[state.PartitionProgress] `cbor:",omitempty"`
+	GroupedCheckpoints []partitionGroup[state.CheckpointRange]   `cbor:",omitempty"`
 	// Time is the node's cluster time before it built Status.
 	Time model.Time `cbor:",omitempty"`
 	// LatestFormat is the latest format version that the process reads.

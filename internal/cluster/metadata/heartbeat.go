@@ -113,6 +113,9 @@ func (s *Service) buildHeartbeat() *control.Heartbeat {
 		Detours: s.config.Transport.ListDetours(), LatestFormat: model.LatestFormatVersion, Time: now,
 		UnreachablePeers: s.listUnreachablePeers(), TermID: current.GetTermID(),
 	}
+	if current.AllowsFormat(model.FormatVersion6) {
+		request.GroupProgress()
+	}
 	for _, status := range s.config.Consensus.ListStatuses() {
 		if !status.IsLeader {
 			continue

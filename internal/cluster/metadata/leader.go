@@ -223,6 +223,7 @@ func (l *leader) publishVersion(version uint64) {
 // handleHeartbeat records request and responds once there is a published version that the node lacks.
 func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat) (*heartbeatResponse, error) {
 	receivedAt := l.Clock.GetMonotonicTime()
+	request.UngroupProgress()
 	l.mutex.Lock()
 	current := l.machine.getState()
 	if current.IsRegistered(request.Process) {
