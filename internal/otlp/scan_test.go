@@ -151,12 +151,20 @@ func TestOverriddenTraceIDNeedsNormalization(t *testing.T) {
 }
 
 func TestLargeResourceOrScopeIsRefusedOnlyWithManyTraces(t *testing.T) {
+	requireContextLimit(t, 2<<20, 300)
+	requireContextLimit(t, 1<<20, 8*300) // The first MiB counts as an eighth.
+}
+
+// requireContextLimit asserts that contextSize bytes are accepted with two traces, and refused with traceCount.
+func requireContextLimit(t *testing.T, contextSize, traceCount int) {
 	var twoTraces, manyTraces []byte
 	for number := range uint64(300) {
 		twoTraces = append(twoTraces, EncodeSpan(1+number%2, 1+number)...)
+	}
+	for number := range uint64(traceCount) {
 		manyTraces = append(manyTraces, EncodeSpan(1+number, 1)...)
 	}
-	largeField := EncodeField(1, make([]byte, 2<<20))
+	largeField := EncodeField(1, make([]byte, contextSize))
 	for _, encode := range []func([]byte) []byte{
 		func(spans []byte) []byte { return EncodeRequest(spans, EncodeField(1, largeField)) },
 		func(spans []byte) []byte {

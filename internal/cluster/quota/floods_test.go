@@ -96,7 +96,7 @@ func TestFloodOfTheFirstServiceOfANewClusterIsLimited(t *testing.T) {
 		cluster.runFor(floodStart)
 		cluster.services["search"] = &Usage{Spans: 96_000, Bytes: 96e5}
 		for range 300 {
-			require.NoError(t, cluster.checkFill(time.Second))
+			require.Less(t, cluster.runFor(time.Second), 0.9)
 			require.NotContains(t, cluster.limits, "checkout")
 		}
 		require.Equal(t, []string{"search"}, cluster.listLimited())

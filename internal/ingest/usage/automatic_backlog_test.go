@@ -22,6 +22,9 @@ type logCluster struct {
 	policy quota.Policy
 	queue  [][]testSpan
 
+	clockOffset time.Duration
+	// A second client of "batch" has no outage. It sends directRate spans a second, and has directCount to retry.
+	directRate, directCount int
 	// peerFillRatio is the LogFill of a second node relative to that of the receiving one.
 	peerFillRatio float64
 	// loggedCounts has the accepted spans of each past second.
@@ -42,11 +45,15 @@ func (c *logCluster) runFor(secondCount, spanRate int, maxRequestRate float64) {
 	const steadyRate, logSeconds = 32, 330
 	state, requestCredit := c.meter.view.GetState(), 0.0
 	for range secondCount {
-		endTime := pcommon.NewTimestampFromTime(time.Now())
+		endTime := pcommon.NewTimestampFromTime(time.Now().Add(c.clockOffset))
 		span := testSpan{service: "batch", trace: uint64(endTime), endTime: endTime}
 		c.queue = append(c.queue, slices.Repeat([]testSpan{span}, spanRate))
 		recordSpans(c.t, c.meter, repeatSpan(steadyRate, "steady", 1+len(c.loggedCounts))...)
 		loggedCount := steadyRate
+		c.directCount += c.directRate
+		for c.directCount > 0 && recordSpans(c.t, c.meter, slices.Repeat([]testSpan{span}, c.directRate)...).HasOthers {
+			loggedCount, c.directCount = loggedCount+c.directRate, c.directCount-c.directRate
+		}
 		for requestCredit += min(maxRequestRate, float64(len(c.queue))); requestCredit >= 1; requestCredit-- {
 			if !recordSpans(c.t, c.meter, c.queue[0]...).HasOthers {
 				requestCredit, c.refusalCount = 0, c.refusalCount+1
@@ -97,20 +104,23 @@ func TestBacklogAfterAnOutageStartsNoAutomaticLimit(t *testing.T) {
 
 func TestFloodIsLimitedBeforeItFillsTheLogs(t *testing.T) {
 	for name, test := range map[string]struct {
+		clockOffset             time.Duration
 		outageSeconds, spanRate int
 		maxRequestRate          float64
 	}{
 		"timely":          {spanRate: 160, maxRequestRate: 1},
+		"slow clock":      {clockOffset: -time.Hour, spanRate: 160, maxRequestRate: 1},
 		"growing queue":   {spanRate: 320, maxRequestRate: 0.25},
 		"after a backlog": {outageSeconds: 300, spanRate: 160, maxRequestRate: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newLogCluster(t)
+			cluster.clockOffset = test.clockOffset
 			cluster.runFor(1800, 16, 1)
 			cluster.runFor(test.outageSeconds, 16, 0)
 			cluster.runFor(90, 16, 20)
 			cluster.runFor(3600, test.spanRate, test.maxRequestRate)
-			require.Less(t, cluster.maxFill, 1.0, name)
+			require.Less(t, cluster.maxFill, 0.9, name)
 			require.Positive(t, cluster.refusalCount, name)
 			require.NotContains(t, cluster.meter.view.GetState().ServiceLimits, "steady", name)
 		})
@@ -137,20 +147,21 @@ func TestBacklogLeavesLogSpaceForTheUsualTraffic(t *testing.T) {
 
 func TestBacklogThatExceedsTheLogsArrivesInBursts(t *testing.T) {
 	for _, test := range []struct {
-		spanRate, outageSeconds int
-		drainRate               float64
-		hasNewLeaders           bool
+		spanRate, directRate, outageSeconds int
+		drainRate                           float64
+		hasNewLeaders                       bool
 	}{
 		{spanRate: 16, outageSeconds: 1800, drainRate: 20},
 		{spanRate: 16, outageSeconds: 1800, drainRate: 100},
 		{spanRate: 16, outageSeconds: 1800, drainRate: 20, hasNewLeaders: true},
-		{spanRate: 8, outageSeconds: 3000, drainRate: 40},
+		{spanRate: 8, directRate: 8, outageSeconds: 3000, drainRate: 40},
 		{spanRate: 24, outageSeconds: 1200, drainRate: 40},
 		{spanRate: 32, outageSeconds: 300, drainRate: 10},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newLogCluster(t)
+				cluster.directRate = test.directRate
 				cluster.runFor(600, test.spanRate, 1)
 				cluster.runFor(test.outageSeconds, test.spanRate, 0)
 				for minute := 0; len(cluster.queue) > 0; minute++ {
@@ -160,6 +171,7 @@ func TestBacklogThatExceedsTheLogsArrivesInBursts(t *testing.T) {
 					}
 				}
 				cluster.runFor(400, test.spanRate, test.drainRate)
+				require.Zero(t, cluster.directCount+len(cluster.queue))
 				require.Less(t, cluster.maxFill, 1.0)
 				require.Empty(t, cluster.meter.view.GetState().ServiceLimits)
 			})

@@ -23,6 +23,7 @@ type testAgent struct {
 	policy quota.Policy
 	queue  [][]testSpan
 
+	clockOffset   time.Duration
 	isRetrying    bool
 	acceptedCount int
 }
@@ -39,7 +40,7 @@ func newTestAgent(t *testing.T) *testAgent {
 // runFor queues spanRate spans a second in ten requests, and delivers up to maxRequestRate requests a second.
 func (a *testAgent) runFor(secondCount, spanRate, maxRequestRate int) {
 	runPolicy(a.meter, &a.policy, secondCount, func(int) {
-		endTime := pcommon.NewTimestampFromTime(time.Now())
+		endTime := pcommon.NewTimestampFromTime(time.Now().Add(a.clockOffset))
 		span := testSpan{service: "batch", trace: uint64(endTime), endTime: endTime}
 		if spanRate > 0 {
 			a.queue = append(a.queue, slices.Repeat([]testSpan{span}, spanRate/10))
@@ -63,21 +64,36 @@ func TestBacklogOfAServiceBelowItsFixedLimitArrivesAtThatLimit(t *testing.T) {
 			agent.runFor(300, 50, 0)
 			agent.runFor(150, 50, drainRate)
 			require.InEpsilon(t, 150*fixedSpanRate, agent.acceptedCount, 0.15)
+			agent.policy = quota.Policy{} // The leader changes.
 			agent.runFor(200, 50, drainRate)
 			require.Equal(t, 650*50, agent.acceptedCount)
 		})
 	}
 }
 
+func TestBacklogDoesNotRaiseTheAverageAboveAFixedLimit(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			agent := newTestAgent(t)
+			agent.clockOffset = clockOffset
+			agent.runFor(100, 300, 0)
+			agent.runFor(200, 300, 20)
+			require.InEpsilon(t, 200*fixedSpanRate, agent.acceptedCount, 0.1)
+		})
+	}
+}
+
 func TestIdleTimeDoesNotAdmitAFloodAboveAFixedLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		agent := newTestAgent(t)
-		agent.runFor(100, 10, 0)
-		agent.runFor(500, 0, 1000)
-		agent.acceptedCount = 0
-		agent.runFor(100, 300, 10)
-		require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
-	})
+	for _, clockOffset := range []time.Duration{0, time.Hour, -365 * 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			agent := newTestAgent(t)
+			agent.runFor(100, 10, 0)
+			agent.runFor(500, 0, 1000)
+			agent.clockOffset, agent.acceptedCount = clockOffset, 0
+			agent.runFor(100, 300, 10)
+			require.InEpsilon(t, 100*fixedSpanRate, agent.acceptedCount, 0.15)
+		})
+	}
 }
 
 func TestLeaderChangeDoesNotLimitAServiceBelowItsFixedLimit(t *testing.T) {

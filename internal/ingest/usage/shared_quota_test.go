@@ -99,6 +99,9 @@ func TestServiceNamesTakeBoundedMemoryAndExpire(t *testing.T) {
 		state.ServiceLimits = map[string]*quota.Limit{fmt.Sprint("job-", 2*maxServiceCount-1): {Mode: quota.Fixed}}
 		require.Len(t, sendNames(t, meter, 0, 2*maxServiceCount, healthy).Services, 1)
 		require.Len(t, meter.services, maxServiceCount+2)
+		response, err := meter.handleCounts(t.Context(), nil)
+		require.NoError(t, err)
+		require.Contains(t, response.Services, Counts{Name: "healthy", SpansAccepted: 1})
 		takeReport(meter)
 		for range 26 {
 			recordSpans(t, meter, healthy)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -108,18 +109,23 @@ func TestSecondLargeMemberDelaysNoUnrelatedBucket(t *testing.T) {
 	}
 }
 
+// A claim from before format version 5 has no mark, and does not start LargeBuckets.
 func TestPostponedMemberSealsNoBucketThatLacksALargeRepresentative(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		representative, member := newLargeTrace(newTrace(1, 0, 2)), newLargeTrace(newTrace(2, 2*bucket, 0))
-		p := newPipeline(1, []*trace{representative, member, newTrace(3, 2*bucket, 4, 2)})
-		p.traceSize, p.chunkDelay, p.blockedID = 1<<30, 2*time.Second, representative.ID
-		f := startFixture(t, 1, p)
-		f.reportInterval()
-		time.Sleep(10 * time.Second)
-		f.reportUntilDeadline(origin + 2*bucket)
-		require.NotContains(t, f.readGroups(), representative.TraceKey)
-		require.False(t, f.isSealed(origin))
-	})
+	for _, migrationTime := range []model.Time{0, origin + bucket} {
+		synctest.Test(t, func(t *testing.T) {
+			representative, member := newLargeTrace(newTrace(1, 0, 2)), newLargeTrace(newTrace(2, 2*bucket, 0))
+			p := newPipeline(1, []*trace{representative, member, newTrace(3, 2*bucket, 4, 2)})
+			p.traceSize, p.chunkDelay, p.blockedID = 1<<30, 2*time.Second, representative.ID
+			f := startFixture(t, 1, p)
+			f.EditState(func(s *state.State) { s.Version5From, s.Version6From = migrationTime, migrationTime })
+			f.reportInterval()
+			time.Sleep(10 * time.Second)
+			require.Equal(t, migrationTime != 0, len(f.GetSummary(0).LargeBuckets) == 0)
+			f.reportUntilDeadline(origin + 2*bucket)
+			require.NotContains(t, f.readGroups(), representative.TraceKey)
+			require.False(t, f.isSealed(origin))
+		})
+	}
 }
 
 func TestPostponedMemberCountsAgainstTheGroupLimit(t *testing.T) {
