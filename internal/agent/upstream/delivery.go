@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/platform/callstack"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
@@ -109,7 +110,10 @@ func (d *delivery) runRound(ctx context.Context, first *connection) {
 	startAttempt := func(c *connection) {
 		if c != nil {
 			startedCount++
-			go func() { finished <- attempt{c, c.export(ctx, d.Payload)} }()
+			go func() {
+				callstack.Grow()
+				finished <- attempt{c, c.export(ctx, d.Payload)}
+			}()
 		}
 	}
 	startAttempt(first)

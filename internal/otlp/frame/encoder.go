@@ -9,7 +9,6 @@ import (
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/otlp/summary"
-	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 )
 
@@ -78,90 +77,97 @@ func (e *Encoder) SetTagKeys(tagKeys []string) {
 
 // EncodeRequest has the errors of otlp.Scanner.Scan. Only the services and the span count of batch are meaningful.
 func (e *Encoder) EncodeRequest(request []byte, batch *summary.Batch) (result Result, err error) {
-	result.ScanResult, result.Frame, err = e.scanRequest(request, batch)
-	if err != nil || e.masker == nil ||
-		result.Frame != nil && !e.checker.HasCardNumber(result.Frame.record, result.Frame.dictionary) {
-		return finishResult(result), err
+	builder := frameBuilders.Get().(*frameBuilder)
+	defer builder.release()
+	result.ScanResult, err = e.scanRequest(request, batch, builder)
+	if err == nil && e.masker != nil {
+		result.MaskedRequest, err = e.maskRequest(request, builder)
 	}
-	masked, err := e.masker.MaskRequest(request)
-	if err != nil || len(masked) == 0 || &masked[0] == &request[0] {
-		return finishResult(result), err
+	if result.MaskedRequest != nil {
+		result.ScanResult, err = e.scanRequest(result.MaskedRequest, batch, builder)
 	}
-	if result.Frame != nil {
-		bufferpool.Put(result.Frame.record)
+	if err == nil && builder.record != nil {
+		result.Frame = builder.buildFrame()
 	}
-	result.MaskedRequest = masked
-	result.ScanResult, result.Frame, err = e.scanRequest(masked, batch)
-	return finishResult(result), err
+	return result, err
 }
 
-// scanRequest returns a frame for finishResult, whose record is from bufferpool and has the dictionary's IDs.
-func (e *Encoder) scanRequest(request []byte, batch *summary.Batch) (otlp.ScanResult, *Frame, error) {
+// scanRequest sets the record of builder, or leaves none.
+func (e *Encoder) scanRequest(
+	request []byte, batch *summary.Batch, builder *frameBuilder,
+) (result otlp.ScanResult, err error) {
 	rules := e.rules.Load()
 	if rules == nil || len(request) > MaxRequestSize {
-		result, err := e.scanner.Scan(request, noRules, batch)
-		return result, nil, err
+		builder.record = nil
+		return e.scanner.Scan(request, noRules, batch)
 	}
-	dictionary := e.dictionaries.GetDictionary(model.EpochRules{Current: rules})
-	buffer := bufferpool.Get(len(request) + maxRecordExcess)
-	result, record, err := e.scanner.EncodeLosslessly(request, batch, dictionary, buffer)
-	if record == nil {
-		bufferpool.Put(buffer)
-		return result, nil, err
-	}
-	return result, &Frame{record: record, dictionary: dictionary, requestSize: len(request)}, nil
+	builder.dictionary = e.dictionaries.GetDictionary(model.EpochRules{Current: rules})
+	builder.buffer, builder.requestSize = slices.Grow(builder.buffer, len(request)+maxRecordExcess), len(request)
+	output := builder.buffer[: 0 : len(request)+maxRecordExcess]
+	result, builder.record, err = e.scanner.EncodeLosslessly(request, batch, builder.dictionary, output)
+	return result, err
 }
 
-// idTables pools *idTable.
-var idTables = sync.Pool{New: func() any { return new(idTable) }}
+// maskRequest returns nil if request, which builder has, needs no masking.
+func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) ([]byte, error) {
+	if builder.record != nil && !e.checker.HasCardNumber(builder.record, builder.dictionary) {
+		return nil, nil
+	}
+	masked, err := e.masker.MaskRequest(request)
+	if len(masked) == 0 || &masked[0] == &request[0] {
+		return nil, err
+	}
+	return masked, err
+}
 
-// idTable maps the IDs of an encoder's dictionary to those of one frame. It is all zero while it is in the pool.
-type idTable struct {
+// frameBuilders pools *frameBuilder.
+var frameBuilders = sync.Pool{New: func() any { return new(frameBuilder) }}
+
+// frameBuilder turns a record with the IDs of an encoder's dictionary into a Frame.
+type frameBuilder struct {
+	// record is nil, or in the capacity of buffer.
+	record, buffer []byte
+	dictionary     *otlp.Dictionary
+	requestSize    int
+	// ids maps the IDs of dictionary to those of the frame. It is columns.Inline except for entries.
 	ids     []columns.EntryID
 	entries []frameEntry
 }
 
-// finishResult numbers the entries of the result's frame.
-func finishResult(result Result) Result {
-	frame := result.Frame
-	if frame == nil {
-		return result
-	}
-	table := idTables.Get().(*idTable)
-	defer idTables.Put(table)
-	defer table.reset()
-	defer bufferpool.Put(frame.record)
+// buildFrame returns nil if the record has too many entries.
+func (b *frameBuilder) buildFrame() *Frame {
 	var reader columns.Reader
-	_ = reader.Reset(frame.record)
+	_ = reader.Reset(b.record)
 	for reader.ReadGroup() {
-		table.addEntry(reader.Resource.ID, resourceRole)
-		table.addEntry(reader.Scope.ID, scopeRole)
+		b.addEntry(reader.Resource.ID, resourceRole)
+		b.addEntry(reader.Scope.ID, scopeRole)
 	}
 	for id := range reader.IterateTemplateIDs {
-		table.addEntry(id, templateRole)
+		b.addEntry(id, templateRole)
 	}
-	if len(table.entries) > maxEntryCount {
-		result.Frame = nil
-		return result
+	if len(b.entries) > maxEntryCount {
+		return nil
 	}
-	frame.entries = slices.Clone(table.entries)
-	frame.record = columns.AppendRenumbered(make([]byte, 0, reader.GetMaxRenumberedSize()), frame.record, 0, table.ids)
-	return result
-}
-
-func (t *idTable) addEntry(id columns.EntryID, use role) {
-	if addedCount := int(id) + 1 - len(t.ids); addedCount > 0 {
-		t.ids = append(t.ids, make([]columns.EntryID, addedCount)...)
-	}
-	if t.ids[id] == columns.Inline && id != columns.Inline {
-		t.ids[id] = columns.FirstEntryID + columns.EntryID(len(t.entries))
-		t.entries = append(t.entries, frameEntry{id, use})
+	return &Frame{
+		record:  columns.AppendRenumbered(make([]byte, 0, reader.GetMaxRenumberedSize()), b.record, 0, b.ids),
+		entries: slices.Clone(b.entries), dictionary: b.dictionary, requestSize: b.requestSize,
 	}
 }
 
-func (t *idTable) reset() {
-	for _, entry := range t.entries {
-		t.ids[entry.id] = columns.Inline
+func (b *frameBuilder) addEntry(id columns.EntryID, use role) {
+	if addedCount := int(id) + 1 - len(b.ids); addedCount > 0 {
+		b.ids = append(b.ids, make([]columns.EntryID, addedCount)...)
 	}
-	t.entries = t.entries[:0]
+	if b.ids[id] == columns.Inline && id != columns.Inline {
+		b.ids[id] = columns.FirstEntryID + columns.EntryID(len(b.entries))
+		b.entries = append(b.entries, frameEntry{id, use})
+	}
+}
+
+func (b *frameBuilder) release() {
+	for _, entry := range b.entries {
+		b.ids[entry.id] = columns.Inline
+	}
+	b.record, b.dictionary, b.entries = nil, nil, b.entries[:0]
+	frameBuilders.Put(b)
 }

@@ -12,9 +12,13 @@ const minPrintedGroupSize = 3
 // ReplaceCardNumbers returns a copy of text with an asterisk for each digit of each card number, or nil if text has
 // none. Card numbers can overlap, so that digits beside one cannot hide it.
 func ReplaceCardNumbers(text []byte) []byte {
-	if !hasMinDigitCount(text) {
+	if !hasMinDigitCount(text) || !hasLongSequence(text) {
 		return nil
 	}
+	return searchText(text)
+}
+
+func searchText(text []byte) []byte {
 	search := textSearch{text: text}
 	for start := findDigit(text, 0); start+minDigitCount <= len(text); {
 		start = findDigit(text, search.searchSequence(start))
@@ -149,12 +153,11 @@ func measureSeparator(text []byte) int {
 
 func isDigit(character byte) bool { return character-'0' <= 9 }
 
-const highBits = 0x8080808080808080
+const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
 
-// markDigits returns the high bit of each of the first eight bytes of text that is a digit.
-func markDigits(text []byte) uint64 {
-	const lowBits = 0x0101010101010101
-	values := binary.LittleEndian.Uint64(text) ^ '0'*lowBits
+// markDigits returns the high bit of each byte of word that is a digit.
+func markDigits(word uint64) uint64 {
+	values := word ^ '0'*lowBits
 	return ^(values&^highBits + (0x80-10)*lowBits | values) & highBits
 }
 
@@ -163,11 +166,39 @@ func hasMinDigitCount(text []byte) bool {
 	if len(text) < minDigitCount {
 		return false
 	}
-	count := bits.OnesCount64(markDigits(text[len(text)-8:]) >> (64 - len(text)%8*8))
+	count := bits.OnesCount64(markDigits(binary.LittleEndian.Uint64(text[len(text)-8:])) >> (64 - len(text)%8*8))
 	for ; len(text) >= 8 && count < minDigitCount; text = text[8:] {
-		count += bits.OnesCount64(markDigits(text))
+		count += bits.OnesCount64(markDigits(binary.LittleEndian.Uint64(text)))
 	}
 	return count >= minDigitCount
+}
+
+// hasLongSequence reports whether text, of at least eight bytes, has minDigitCount digits without an ASCII letter or
+// similar character between them that is in no separator. It rejects most IDs without a branch for each byte.
+func hasLongSequence(text []byte) bool {
+	count, previousPercents := 0, uint64(0)
+	for offset := 0; offset < len(text); offset += 8 {
+		start := min(offset, len(text)-8)
+		word := binary.LittleEndian.Uint64(text[start:]) >> (8 * (offset - start))
+		digits, percents := markDigits(word), markBytes(word, '%')
+		// A letter two bytes after a percent sign may be that of %2B.
+		breaks := (word&^highBits + (0x80-':')*lowBits) &^ word & highBits &^
+			(markBytes(word, '_') | percents<<16 | previousPercents>>48)
+		if count+bits.OnesCount64(digits&(breaks-1)&^breaks) >= minDigitCount {
+			return true
+		}
+		if breaks != 0 {
+			count = 0
+		}
+		count, previousPercents = count+bits.OnesCount64(digits>>bits.Len64(breaks)), percents
+	}
+	return false
+}
+
+// markBytes returns the high bit of each byte of word that equals character.
+func markBytes(word uint64, character byte) uint64 {
+	values := word ^ uint64(character)*lowBits
+	return ^(values&^highBits + 0x7f*lowBits | values) & highBits
 }
 
 // findDigit returns the index of the first digit from index on, or len(text).
@@ -179,7 +210,7 @@ func skipDigits(text []byte, index int) int { return findByteClass(text, index, 
 // findByteClass finds a digit if inversion is 0, and any other byte if it is highBits.
 func findByteClass(text []byte, index int, inversion uint64) int {
 	for ; index+8 <= len(text); index += 8 {
-		if marks := markDigits(text[index:]) ^ inversion; marks != 0 {
+		if marks := markDigits(binary.LittleEndian.Uint64(text[index:])) ^ inversion; marks != 0 {
 			return index + bits.TrailingZeros64(marks)/8
 		}
 	}

@@ -1,6 +1,7 @@
 package mask
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -130,6 +131,24 @@ func TestRandomIDsAndFractionsAreKept(t *testing.T) {
 			require.Nil(t, ReplaceCardNumbers([]byte(text)), text)
 		}
 	}
+}
+
+func TestFiltersChangeNoResultOfTheSearch(t *testing.T) {
+	pieces := append([]string{"4111", "1111", "1111", "1111", "4222", "22222", "1", " ", "-", "+", "_", ".", "x", ":", "%"},
+		longSeparators[:]...)
+	random, maskedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 300_000 {
+		text := []byte("prefix: "[:random.IntN(9)])
+		for range 4 + random.IntN(3) {
+			text = append(text, pieces[random.IntN(7)]+pieces[random.IntN(len(pieces))]...)
+		}
+		expected := searchText(text)
+		if !bytes.Equal(expected, ReplaceCardNumbers(text)) {
+			t.Fatalf("the filters reject %q", text)
+		}
+		maskedCount += min(len(expected), 1)
+	}
+	assert.Greater(t, maskedCount, 1000)
 }
 
 func FuzzOnlyDigitsAreReplaced(f *testing.F) {

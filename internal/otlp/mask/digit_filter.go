@@ -1,0 +1,121 @@
+package mask
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/template"
+)
+
+const (
+	// filteredSize is the number of packed bytes that a digitFilter examines.
+	filteredSize = 64
+	// maxPairCount is the number of whole bytes that minDigitCount packed digits fill at either alignment.
+	maxPairCount = (minDigitCount - 1) / 2
+)
+
+// digitFilter tests a necessary condition for a card number in the fields of a template that have variable digits: some
+// consecutive bytes of template.Values.Packed have no hexadecimal letter. The more constant digits are beside those, the
+// fewer bytes suffice.
+type digitFilter struct {
+	acceptsAll bool
+	// starts[count-1] has a bit for each offset from which count such bytes may be part of a card number.
+	starts [maxPairCount]uint64
+}
+
+// mayHaveCardNumber does not branch on the digits, which are unpredictable.
+func (f *digitFilter) mayHaveCardNumber(packed []byte) bool {
+	if f.acceptsAll || f.starts == [maxPairCount]uint64{} {
+		return f.acceptsAll
+	}
+	if cap(packed) < filteredSize {
+		packed = append(make([]byte, 0, filteredSize), packed...)
+	}
+	var decimals, matches uint64
+	for offset := 0; offset < filteredSize; offset += 8 {
+		// A letter is a half of a byte with its highest bit, and one of the next two.
+		word := binary.LittleEndian.Uint64(packed[offset : offset+8])
+		letters := word & (word<<1 | word<<2)
+		decimals |= gatherHighBits(^(letters | letters<<4)) << offset
+	}
+	runs := decimals
+	for index, starts := range &f.starts {
+		runs &= decimals >> index
+		matches |= runs & starts
+	}
+	return matches != 0
+}
+
+// gatherHighBits returns a bit for each byte of word.
+func gatherHighBits(word uint64) uint64 { return word & highBits * 0x0002040810204081 >> 56 }
+
+// newDigitFilter also counts the constant digits elsewhere in those fields, because the variable ones can decide whether
+// they are part of an ID.
+func newDigitFilter(definition template.Definition) (filter digitFilter) {
+	example := definition.GetExample()
+	// packedEnds has the end in template.Values.Packed of each variable digit of example, and otherwise zero.
+	packedEnds, packedSize := make([]uint8, len(example)), 0
+	for part := range definition.IterateParts {
+		if part.Kind == template.Digits {
+			for index := range part.Argument {
+				packedEnds[part.Offset+index] = uint8(packedSize + index/2 + 1)
+			}
+			packedSize += (part.Argument + 1) / 2
+		}
+	}
+	for start, end := range otlp.IterateFields(example) {
+		if len(bytes.Trim(packedEnds[start:end], "\x00")) > 0 {
+			filter.addField(example[start:end], packedEnds[start:end])
+		}
+	}
+	return filter
+}
+
+// digitSequence is a maximal part of a field that may consist of digits and separators.
+type digitSequence struct {
+	// The variable digits are in template.Values.Packed[start:end].
+	start, end                   int
+	constantCount, variableCount int
+	// hasVariableEscape is true if a variable digit may be the letter of a separator such as %2B.
+	hasVariableEscape bool
+}
+
+func (f *digitFilter) addField(field []byte, packedEnds []uint8) {
+	var sequence digitSequence
+	for index, character := range field {
+		mayEndEscape := index >= 2 && field[index-2] == '%'
+		switch end := int(packedEnds[index]); {
+		case end != 0:
+			if sequence.variableCount == 0 {
+				sequence.start = end - 1
+			}
+			sequence.end, sequence.variableCount = end, sequence.variableCount+1
+			sequence.hasVariableEscape = sequence.hasVariableEscape || mayEndEscape
+		case isDigit(character):
+			sequence.constantCount++
+		case !mayEndEscape && !mayBeInSeparator(character):
+			f.addSequence(sequence)
+			sequence = digitSequence{}
+		}
+	}
+	f.addSequence(sequence)
+}
+
+func (f *digitFilter) addSequence(sequence digitSequence) {
+	pairCount := (minDigitCount - sequence.constantCount - 1) / 2
+	switch {
+	case sequence.constantCount+sequence.variableCount < minDigitCount:
+	case pairCount <= 0 || sequence.hasVariableEscape || sequence.end > filteredSize:
+		f.acceptsAll = true
+	default:
+		for start := sequence.start; start+pairCount <= sequence.end; start++ {
+			f.starts[pairCount-1] |= 1 << start
+		}
+	}
+}
+
+// mayBeInSeparator is true for each byte of a separator, apart from the digits and letters of an escape sequence.
+func mayBeInSeparator(character byte) bool {
+	return character == '.' || character == '%' || character >= 0x80 || measureSeparator([]byte{character}) > 0
+}
