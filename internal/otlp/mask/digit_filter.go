@@ -16,8 +16,8 @@ const (
 )
 
 // digitFilter tests a necessary condition for a card number in the fields of a template that have variable digits: some
-// consecutive bytes of template.Values.Packed have no hexadecimal letter. The more constant digits are beside those, the
-// fewer bytes suffice.
+// consecutive bytes of template.Values.Packed have no hexadecimal letter. The more constant digits are beside those,
+// the fewer bytes suffice.
 type digitFilter struct {
 	acceptsAll bool
 	// starts[count-1] has a bit for each offset from which count such bytes may be part of a card number.
@@ -50,8 +50,8 @@ func (f *digitFilter) mayHaveCardNumber(packed []byte) bool {
 // gatherHighBits returns a bit for each byte of word.
 func gatherHighBits(word uint64) uint64 { return word & highBits * 0x0002040810204081 >> 56 }
 
-// newDigitFilter also counts the constant digits elsewhere in those fields, because the variable ones can decide whether
-// they are part of an ID.
+// newDigitFilter also counts the constant digits elsewhere in those fields, because the variable ones can decide
+// whether they are part of an ID.
 func newDigitFilter(definition template.Definition) (filter digitFilter) {
 	example := definition.GetExample()
 	// packedEnds has the end in template.Values.Packed of each variable digit of example, and otherwise zero.

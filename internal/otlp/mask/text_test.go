@@ -134,8 +134,8 @@ func TestRandomIDsAndFractionsAreKept(t *testing.T) {
 }
 
 func TestFiltersChangeNoResultOfTheSearch(t *testing.T) {
-	pieces := append([]string{"4111", "1111", "1111", "1111", "4222", "22222", "1", " ", "-", "+", "_", ".", "x", ":", "%"},
-		longSeparators[:]...)
+	pieces := []string{"4111", "1111", "1111", "1111", "4222", "22222", "1", " ", "-", "+", "_", ".", "x", ":", "%"}
+	pieces = append(pieces, longSeparators[:]...)
 	random, maskedCount := rand.New(rand.NewPCG(1, 2)), 0
 	for range 300_000 {
 		text := []byte("prefix: "[:random.IntN(9)])
