@@ -39,21 +39,21 @@ that delay. This was in the first version, so its gain was not measured.
 ## Under load
 
 `experiments/recovery/time_reads.py` ran beside `flowdedup gen --rate 200000 --late 0.01`. Three nodes, the generator and the reader shared four cores and tmpfs,
-on a machine whose load average was 60 to 170. Other processes used those cores too, so the tails are upper bounds, and a p99 of under 100 reads is their maximum.
-The first run has the first version, which differs only in how it buffers chunks.
+on a machine whose load average was 50 to 170. Other processes used those cores too, so the tails are upper bounds, and a p99 of under 100 reads is their maximum.
+The first run has the first version, which differs only in how it buffers chunks. Builds and tests ran during the second and third.
 
 | Spans | Read | Reads | p50 in ms | p99 in ms |
 |---|---|---|---|---|
-| 10 | open | 480, 504, 244 | 9, 9, 16 | 75, 81, 185 |
-| 10 | recoverable | 392, 178, 470 | 12, 17, 10 | 105, **431**, 94 |
-| 5 | late | 1,281, 509, 2,112 | 4, 5, 2 | 25, 120, 16 |
-| 1,000 | open | 177, 170, 8 | 18, 18, 498 | 139, 141, **1,290** |
-| 1,000 | recoverable | 254, 79, 260 | 16, 35, 17 | 112, **572**, 64 |
-| 1,000 | stored | 68, 12, 26 | 14, 24, 14 | 87, **250**, 26 |
-| 10,000 | recoverable | 78, 34, 41 | 55, 82, 80 | 189, **862**, **672** |
-| 10,000 | stored | 14, 10, 17 | 34, 85, 53 | **204**, **373**, **571** |
-| 100,000 | recoverable | 5, 5, 2 | 775, 578, 2,699 | |
-| 100,000 | stored | 6, 6, 4 | 361, 452, 676 | |
+| 10 | open | 480, 504, 244, 331 | 9, 9, 16, 13 | 75, 81, 185, 105 |
+| 10 | recoverable | 392, 178, 470, 568 | 12, 17, 10, 9 | 105, **431**, 94, 39 |
+| 5 | late | 1,281, 509, 2,112, 1,261 | 4, 5, 2, 4 | 25, 120, 16, 25 |
+| 1,000 | open | 177, 170, 8, 181 | 18, 18, 498, 16 | 139, 141, **1,290**, 121 |
+| 1,000 | recoverable | 254, 79, 260, 319 | 16, 35, 17, 13 | 112, **572**, 64, 75 |
+| 1,000 | stored | 68, 12, 26, 37 | 14, 24, 14, 11 | 87, **250**, 26, 27 |
+| 10,000 | recoverable | 78, 34, 41, 66 | 55, 82, 80, 58 | 189, **862**, **672**, **259** |
+| 10,000 | stored | 14, 10, 17, 24 | 34, 85, 53, 39 | **204**, **373**, **571**, 151 |
+| 100,000 | recoverable | 5, 5, 2, 4 | 775, 578, 2,699, 494 |  |
+| 100,000 | stored | 6, 6, 4, 9 | 361, 452, 676, 386 |  |
 
 Stored traces were slow in the same periods as recovered ones. The target needs a run on a quiet machine. A trace of 100,000 spans misses it in any case.
 Fetching, merging and rendering are sequential, and overlapping them is the next step. After a node was paused, the first read took 4 s, and none failed.
