@@ -68,6 +68,6 @@ the rest of the gap is elsewhere. These costs are new, and none is measured alon
 
 - The generator's agents stalled for 4 to 6 s at the start of each run. A profile showed the generator's page faults, template learning and handshakes.
 - A third run of the first two rows, and five of six longer runs with agents, were stopped by a time limit before they had printed a result, as was one of six with zstd. The machine
-  had high steal time, and the cause was not isolated.
+  had high steal time, and the cause was not isolated. Two later runs did not hang and had no violation. In one, on overloaded cores, 1,000 agents took about 35 s to connect.
 - 16,000 random edits of frames missed the removal of two checks, and random texts missed a filter that was off by one. Crafted cases now cover them.
 - 56 bytes for a captured span miss the target of 45. In the prototype, zstd over the frame gave 48.
