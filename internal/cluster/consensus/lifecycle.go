@@ -34,10 +34,16 @@ func (g *Group) adoptPlacement() {
 	})
 	// A founder whose disk was rolled back founds the group again; validation treats that as any other
 	// rollback. A quarantined store may hold the group's last copy, which an empty group must not replace.
-	if isFounder && g.record.ID == 0 && !g.service.store.HasQuarantine() {
-		founding := raftstore.NewFoundingMembership(g.placement.Founders)
+	if !isFounder || g.service.store.HasQuarantine() {
+		return
+	}
+	founding := raftstore.NewFoundingMembership(g.placement.Founders)
+	id := founding.GetMemberOnNode(process.Node).ID
+	// A faster founder's message creates a replica without a log, which has neither voted nor acknowledged anything.
+	hasNeverHadLog := g.record.ID == id && g.record.Truncated.Index == 0 && !g.record.IsRemoved && !g.mayHaveHistory
+	if g.record.ID == 0 || hasNeverHadLog {
 		g.resetReplica(raftstore.Record{
-			ID: founding.GetMemberOnNode(process.Node).ID, Membership: founding,
+			ID: id, Membership: founding,
 			Term: 1, Commit: 1, Truncated: raftstore.GetFoundingPosition(),
 		})
 	}
