@@ -94,8 +94,8 @@ func TestGroupWaitsIfBothCurrentReplicasHaveDamagedBatchCounters(t *testing.T) {
 	})
 }
 
-// emptyQuorum commits keys that only the first two nodes have, and restarts those with empty disks. It returns the keys of
-// the third node, and a function that restarts the two with their previous disks.
+// emptyQuorum commits keys that only the first two nodes have, and restarts those with empty disks. It returns the keys
+// of the third node, and a function that restarts the two with their previous disks.
 func (f *fixture) emptyQuorum() (remainingKeys map[string]string, restoreDisks func()) {
 	f.requireReplicatedState(0)
 	f.World.Isolate(f.Nodes[2].Machine)
