@@ -42,6 +42,19 @@ A search names its newest window start, and a shard answers once its index has a
 The rule compares the `window_start` of stored records. The first claim wins, which is not always the bucket's earliest trace. So a torn trace can be `new` in the
 first seconds of a flow, if it opens between that flow's earliest trace and its representative. It then announces a flow that has really just appeared.
 
+## Exact labels
+
+Tokens came from display text, so a smaller flow was a subset if its only new label differed in a tag's type or after 1 KiB, or lay beyond its own shape's truncation.
+Shape version 5 stores 32 bits of the label hash for each label whose text is ambiguous, and the hashes of up to 512 omitted labels.
+Such a label has a second token, which only containers with variants must have. So an older shape on either side is compared by text, and no torn trace of it becomes `new`.
+
+Not built, and not measured:
+- Tokens from label hashes alone need both kinds of token for every span, because older shapes have only text.
+- Rebuilding a truncated candidate from its representative has no limit of 512, but reads a large trace in a registry snapshot and can send over 1 MiB of tokens to each shard.
+
+Under `max_sibling_count`, a shape merged siblings of equal text, which could have removed the only span with a variant. It now merges by label hash, like the fingerprint.
+The lowest size of a container counted the ignored orphans that a candidate's shape omits, so a torn trace with thousands of them had no container. They are now left out.
+
 ## What failed
 
 - The stored shape did not show whether its root shares a span ID, or which orphans a rule ignores. Losing the client half of a shared root changes the root's label and

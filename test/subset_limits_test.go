@@ -2,20 +2,13 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
-	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
 	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
-
-func checkNew(flow api.Flow) error {
-	if flow.IsNew {
-		return nil
-	}
-	return fmt.Errorf("flow %q has subset_of %v, expected new", flow.RootName, flow.SubsetOf)
-}
 
 func TestSmallerFlowWithAnotherTypeOfTagIsNew(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
@@ -23,7 +16,7 @@ func TestSmallerFlowWithAnotherTypeOfTagIsNew(t *testing.T) {
 		whole[1].Attributes = map[string]any{"http.status_code": 503}
 		smaller[1].Attributes = map[string]any{"http.status_code": "503"}
 		requireNew(t, storeFlow(c, whole))
-		knownissues.ExpectFailure(t, checkNew(storeFlow(c, smaller)))
+		requireNew(t, storeFlow(c, smaller))
 	})
 }
 
@@ -34,6 +27,26 @@ func TestSmallerFlowWhoseShapeOmitsItsOnlyNewLabelIsNew(t *testing.T) {
 		whole[0].Service, smaller[0].Service = "scheduler", "scheduler"
 		smaller[799].Service = "scheduler"
 		requireNew(t, storeFlow(c, whole))
-		knownissues.ExpectFailure(t, checkNew(storeFlow(c, smaller)))
+		requireNew(t, storeFlow(c, smaller))
+	})
+}
+
+func TestSmallerFlowWithMoreOmittedLabelsThanItsShapeListsIsNew(t *testing.T) {
+	listSteps := func(service string, count int) (spans []harness.Span) {
+		for index := range count {
+			spans = append(spans, harness.Span{Service: service, Name: fmt.Sprintf("%s %020d", service, index)})
+		}
+		return spans
+	}
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		scheduler, batch := listSteps("scheduler", 300), listSteps("batch", 1200)
+		added := []harness.Span{{Service: "scheduler", Name: "added"}}
+		requireNew(t, storeFlow(c, buildChain(1, slices.Concat(scheduler, batch)...)))
+		smaller := storeFlow(c, buildChain(2, slices.Concat(scheduler[:1], batch[:1000], scheduler[1:], added)...))
+		var failure error
+		if !smaller.IsNew {
+			failure = fmt.Errorf("flow %q has subset_of %v, expected new", smaller.RootName, smaller.SubsetOf)
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }

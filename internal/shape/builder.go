@@ -84,6 +84,7 @@ func (b *Builder) trimSpans() {
 // Encode returns the stored form of the shape of a trace with spanCount distinct spans, in a band of the rules of
 // AddSpans. It is valid until Reset.
 func (b *Builder) Encode(spanCount, durationBand int) []byte {
+	b.forest.keepsIdentities = !b.IsBeforeVersion6
 	built := b.buildShape(spanCount)
 	built.DurationThreshold = b.rules.GetBandThreshold(durationBand)
 	if b.IsBeforeVersion6 {
@@ -98,7 +99,6 @@ func (b *Builder) Encode(spanCount, durationBand int) []byte {
 // until Reset.
 func (b *Builder) BuildWithIdentities(spanCount int) *Shape {
 	b.forest.keepsIdentities = true
-	defer func() { b.forest.keepsIdentities = false }()
 	return b.buildShape(spanCount)
 }
 

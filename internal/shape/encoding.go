@@ -21,6 +21,8 @@ const (
 	truncatedVersion = 3
 	// topLevelVersion is that of a shape with a topLevel, from model.FormatVersion6 on.
 	topLevelVersion = 4
+	// labelKeysVersion is that of a shape with labelKeys, from model.FormatVersion6 on.
+	labelKeysVersion = 5
 	// maxEncodedSize is the size from which AppendEncoding adds no further node.
 	maxEncodedSize = 16 << 10
 	// maxStringSize limits each service name, span name, tag key and tag value.
@@ -31,7 +33,7 @@ var errMalformed = errors.New("malformed shape")
 
 // AppendEncoding appends the stored form of s. It omits the nodes that start after maxEncodedSize bytes.
 func (s *Shape) AppendEncoding(output []byte) []byte {
-	return s.appendVersion(output, topLevelVersion)
+	return s.appendVersion(output, labelKeysVersion)
 }
 
 // appendVersion is AppendEncoding for readers of at most maxVersion, which is at least encodingVersion.
@@ -48,7 +50,14 @@ func (s *Shape) appendVersion(output []byte, maxVersion byte) []byte {
 	if isTruncated {
 		omitted = s.listOmittedServices(nodeCount)
 	}
+	var keys labelKeys
+	if maxVersion >= labelKeysVersion {
+		keys = s.computeLabelKeys(nodeCount)
+	}
 	switch {
+	case !keys.isZero():
+		header := s.top.appendEncoding(omitted.appendEncoding(s.appendHeader(nil, labelKeysVersion)))
+		return slices.Replace(output, start, headerEnd, keys.appendEncoding(header)...)
 	case maxVersion >= topLevelVersion && !s.top.isZero():
 		header := s.top.appendEncoding(omitted.appendEncoding(s.appendHeader(nil, topLevelVersion)))
 		return slices.Replace(output, start, headerEnd, header...)
@@ -121,9 +130,10 @@ func (s *Shape) appendNodes(output []byte, sizeLimit int) (_ []byte, nodeCount i
 
 // Decoder decodes shapes with one allocation each. The zero value is ready to use.
 type Decoder struct {
-	shape   Shape
-	strings []string
-	tags    []otlp.Tag
+	shape    Shape
+	strings  []string
+	tags     []otlp.Tag
+	variants []uint32
 	// unread is the rest of the input, and text is a copy of the whole input.
 	unread      []byte
 	text        string
@@ -136,8 +146,8 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
 	d.strings, d.tags = d.strings[:0], d.tags[:0]
 	version := d.readNumber()
-	if version < plainVersion || version > topLevelVersion {
-		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, topLevelVersion)
+	if version < plainVersion || version > labelKeysVersion {
+		return nil, fmt.Errorf("shape has format version %d, and this release reads version %d", version, labelKeysVersion)
 	}
 	result := &d.shape
 	*result = Shape{Labels: result.Labels[:0], Nodes: result.Nodes[:0], SpanCount: d.readNumber()}
@@ -152,8 +162,11 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	if version >= truncatedVersion {
 		result.omitted = d.readOmittedServices()
 	}
-	if version == topLevelVersion {
+	if version >= topLevelVersion {
 		result.top = d.readTopLevel()
+	}
+	if version >= labelKeysVersion {
+		result.keys = d.readLabelKeys()
 	}
 	for len(d.unread) > 0 && !d.isMalformed {
 		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
@@ -165,7 +178,7 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 		}
 		result.Nodes = append(result.Nodes, node)
 	}
-	if d.isMalformed {
+	if d.isMalformed || result.HasVariants() && len(result.keys.variants) != len(result.Labels) {
 		return nil, errMalformed
 	}
 	return result, nil

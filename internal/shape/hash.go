@@ -8,7 +8,7 @@ import (
 )
 
 // A label's hash is the sum of one term for the service and name and one for each tag, so that a
-// part can be replaced by an addition. These hashes are never stored, but features consist of them.
+// part can be replaced by an addition. Features consist of these hashes. Only hashPair is stored, in LabelKey.Text.
 
 func hashPair(first, second string) uint64 {
 	return xxh3.HashStringSeed(second, xxh3.HashString(first))

@@ -33,6 +33,8 @@ type Shape struct {
 	// omitted counts only if the shape is truncated.
 	omitted omittedServices
 	top     topLevel
+	// keys is set only by Decoder.
+	keys labelKeys
 }
 
 // Label is the part of a span that belongs to flow identity. Name is the result of the name rules.
@@ -40,7 +42,7 @@ type Label struct {
 	Service, Name string
 	Tags          []otlp.Tag
 	// Identity is zero or otlp.SpanDescription.Label, which also covers the types of tags and the ends of long strings.
-	// It is not encoded.
+	// Only the LabelKey.Variant that derives from it is encoded.
 	Identity uint64
 }
 

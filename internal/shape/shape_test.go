@@ -74,8 +74,8 @@ func TestEncodingRoundTripsAndDecodingSurvivesDamage(t *testing.T) {
 			require.NotPanics(t, func() { ComputeDifference(damaged, original) })
 		}
 	})
-	_, err := decoder.Decode([]byte{topLevelVersion + 1})
-	require.ErrorContains(t, err, "format version 5")
+	_, err := decoder.Decode([]byte{labelKeysVersion + 1})
+	require.ErrorContains(t, err, "format version 6")
 }
 
 func TestEncodingOfLargeTraceIsBounded(t *testing.T) {

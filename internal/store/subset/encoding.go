@@ -77,7 +77,8 @@ func (l CandidateList) MarshalBinary() ([]byte, error) {
 	for index := range l {
 		c := &l[index]
 		data = appendWords(append(data, c.Fingerprint[:]...), uint64(c.Start), uint64(c.root.band),
-			uint64(c.root.label)<<32|uint64(c.root.kind), uint64(c.minSize),
+			uint64(c.root.label)<<32|uint64(c.root.variant)<<16|uint64(c.root.kind),
+			uint64(c.variantCount)<<32|uint64(uint32(c.minSize)),
 			uint64(len(c.Tokens))<<32|uint64(len(c.omittedServices)))
 		data = appendWords(appendWords(data, c.Tokens...), c.omittedServices...)
 	}
@@ -89,9 +90,13 @@ func (l *CandidateList) UnmarshalBinary(data []byte) error {
 	r := newWordReader(data)
 	for *l = nil; len(r.words) > 0; {
 		c := Candidate{Fingerprint: r.readFingerprint(), Start: model.Time(r.readWord())}
-		band, labelAndKind, minSize, lengths := r.readWord(), r.readWord(), r.readWord(), r.readWord()
-		c.root = root{band: time.Duration(band), label: uint32(labelAndKind >> 32), kind: shape.RootKind(labelAndKind)}
-		c.minSize, c.Tokens, c.omittedServices = int32(minSize), r.readWords(lengths>>32), r.readWords(lengths&(1<<32-1))
+		band, rootWord, sizes, lengths := r.readWord(), r.readWord(), r.readWord(), r.readWord()
+		c.root = root{
+			band: time.Duration(band), label: uint32(rootWord >> 32), variant: uint16(rootWord >> 16),
+			kind: shape.RootKind(rootWord),
+		}
+		c.minSize, c.Tokens, c.omittedServices = int32(sizes), r.readWords(lengths>>32), r.readWords(lengths&(1<<32-1))
+		c.variantCount = min(int(sizes>>32), len(c.Tokens))
 		*l = append(*l, c)
 	}
 	return r.err

@@ -7,6 +7,7 @@ package subset
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,8 +16,7 @@ import (
 	"flowdedup/internal/shape"
 )
 
-// serviceMask selects the bits of a label's token that depend only on its service.
-const serviceMask = 1<<24 - 1
+const serviceMask = shape.ServiceMask
 
 // The tokens that stand for no label.
 var (
@@ -26,58 +26,29 @@ var (
 	anyOmissionToken = xxh3.HashString("any service")
 )
 
-func hashService(service string) uint64 { return xxh3.HashString(service) & serviceMask }
-
 // getOmissionToken returns the token of a truncated shape that omits spans of the service of token.
 func getOmissionToken(token uint64) uint64 { return model.MixBits(token&serviceMask + 1<<32) }
 
 // getPresenceToken returns the token of a truncated shape that has a label of the service of token.
 func getPresenceToken(token uint64) uint64 { return model.MixBits(token&serviceMask + 1<<33) }
 
-// hashLabel returns the token of the first occurrence of label.
-func hashLabel(label shape.Label) uint64 {
-	service := xxh3.HashString(label.Service)
-	hash := xxh3.HashStringSeed(label.Name, service)
-	for _, tag := range label.Tags {
-		hash += xxh3.HashStringSeed(tag.Value, xxh3.HashString(tag.Key))
-	}
-	return model.MixBits(hash)&^serviceMask | service&serviceMask
-}
-
-// listTokens returns the tokens of the nodes of flow for which isIncluded is true. occurrence counts from zero.
-func listTokens(flow *shape.Shape, isIncluded func(index, occurrence int) bool) []uint64 {
-	type labelState struct {
-		token uint64
-		count int
-	}
-	// Labels that differ only in the type of a tag or in the end of a long string have one hash.
-	states, byHash := make([]*labelState, len(flow.Labels)), make(map[uint64]*labelState, len(flow.Labels))
-	storage := make([]labelState, len(flow.Labels))
-	for index, label := range flow.Labels {
-		storage[index].token = hashLabel(label)
-		states[index] = cmp.Or(byHash[storage[index].token], &storage[index])
-		byHash[storage[index].token] = states[index]
-	}
-	tokens := make([]uint64, 0, len(flow.Nodes)+1)
-	for index, node := range flow.Nodes {
-		if state := states[node.Label]; isIncluded(index, state.count) {
-			tokens = append(tokens, state.token)
-			state.token, state.count = model.MixBits(state.token)&^serviceMask|state.token&serviceMask, state.count+1
-		}
-	}
-	return tokens
-}
-
 // root is what the rule compares of two shapes' roots.
 type root struct {
 	band time.Duration
-	// label is a hash of the root's label.
-	label uint32
-	kind  shape.RootKind
+	// label and variant are parts of the root's shape.LabelKey. A variant of zero matches any other.
+	label   uint32
+	variant uint16
+	kind    shape.RootKind
 }
 
 func describeRoot(flow *shape.Shape) root {
-	return root{band: flow.DurationThreshold, label: uint32(hashLabel(flow.GetRoot()) >> 32), kind: flow.GetRootKind()}
+	var key shape.LabelKey
+	if len(flow.Labels) > 0 {
+		key = flow.GetLabelKey(0)
+	}
+	return root{
+		band: flow.DurationThreshold, label: uint32(key.Text >> 32), variant: uint16(key.Variant), kind: flow.GetRootKind(),
+	}
 }
 
 // mayRemainOf reports whether a trace with the root whole can have r after losing spans.
@@ -89,7 +60,8 @@ func (r root) mayRemainOf(whole root) bool {
 		// The trace may have lost the longest span of its root.
 		return r.band <= whole.band
 	}
-	return r.band == whole.band && (r.label == whole.label || r.kind == shape.SharedRoot)
+	hasEqualLabel := r.label == whole.label && (r.variant == whole.variant || min(r.variant, whole.variant) == 0)
+	return r.band == whole.band && (hasEqualLabel || r.kind == shape.SharedRoot)
 }
 
 // header is a Container without its tokens and its lifetime.
@@ -99,6 +71,8 @@ type header struct {
 	// size counts the labels, including those that a truncation omits.
 	size        int32
 	isTruncated bool
+	// hasVariants is false for a shape of an earlier release, which is compared by display text alone.
+	hasVariants bool
 }
 
 // Container is a stored shape, of which a flow may be a subset.
@@ -112,12 +86,13 @@ type Container struct {
 // NewContainer returns false if flow has several roots. Those are several requests with one trace ID, and one such
 // trace can contain most flows.
 func NewContainer(fingerprint model.Fingerprint, lifetime model.TimeRange, flow *shape.Shape) (Container, bool) {
+	text, variants := listTokens(flow, func(int) bool { return true }, false)
 	container := Container{
 		header: header{
 			fingerprint: fingerprint, root: describeRoot(flow),
-			size: int32(flow.SpanCount - flow.IgnoredCount), isTruncated: flow.IsTruncated(),
+			size: int32(flow.SpanCount - flow.IgnoredCount), isTruncated: flow.IsTruncated(), hasVariants: flow.HasVariants(),
 		},
-		lifetime: lifetime, tokens: append(listTokens(flow, func(int, int) bool { return true }), universalToken),
+		lifetime: lifetime, tokens: append(append(text.tokens, variants.tokens...), universalToken),
 	}
 	if container.isTruncated {
 		container.tokens = append(container.tokens, listServiceTokens(flow)...)
@@ -138,10 +113,10 @@ func listServiceTokens(flow *shape.Shape) (tokens []uint64) {
 		addToken(anyOmissionToken)
 	}
 	for _, service := range services {
-		addToken(getOmissionToken(hashService(service)))
+		addToken(getOmissionToken(shape.HashService(service)))
 	}
 	for _, label := range flow.Labels {
-		addToken(getPresenceToken(hashService(label.Service)))
+		addToken(getPresenceToken(shape.HashService(label.Service)))
 	}
 	return tokens
 }
@@ -156,8 +131,10 @@ type Candidate struct {
 	root        root
 	// minSize is the lowest size of a container.
 	minSize int32
-	Tokens  []uint64
-	// omittedServices has the results of hashService for a truncated shape.
+	// Tokens ends with the variantCount tokens of variants.
+	Tokens       []uint64
+	variantCount int
+	// omittedServices has the results of shape.HashService for a truncated shape.
 	omittedServices []uint64
 }
 
@@ -166,21 +143,32 @@ type Candidate struct {
 // a label more often than its whole flow.
 func NewCandidate(fingerprint model.Fingerprint, start model.Time, flow *shape.Shape, mergesSiblings bool) Candidate {
 	candidate := Candidate{Fingerprint: fingerprint, Start: start, root: describeRoot(flow)}
-	candidate.Tokens = listTokens(flow, func(index, occurrence int) bool {
-		return !flow.IsIgnoredOrphan(index) && (occurrence == 0 || !mergesSiblings)
-	})
-	candidate.minSize = int32(len(candidate.Tokens))
+	text, variants := listTokens(flow, func(index int) bool { return !flow.IsIgnoredOrphan(index) }, mergesSiblings)
+	candidate.minSize = int32(len(text.tokens))
 	if !mergesSiblings {
-		candidate.minSize += int32(flow.SpanCount-flow.IgnoredCount-len(flow.Nodes)) + 1
+		candidate.minSize = int32(flow.SpanCount-flow.IgnoredCount-flow.CountIgnoredOrphans()) + 1
 	}
-	if len(candidate.Tokens) == 0 {
-		candidate.Tokens = append(candidate.Tokens, universalToken)
+	for _, label := range flow.GetOmittedLabels() {
+		text.addOccurrences(label.Text, label.Count)
+		if label.Variant != 0 {
+			variants.addOccurrences(hashVariant(label.LabelKey), label.Count)
+		}
 	}
+	if len(text.tokens) == 0 {
+		text.tokens = append(text.tokens, universalToken)
+	}
+	candidate.Tokens, candidate.variantCount = slices.Concat(text.tokens, variants.tokens), len(variants.tokens)
 	services, _ := flow.ListOmittedServices()
 	for _, service := range services {
-		candidate.omittedServices = append(candidate.omittedServices, hashService(service))
+		candidate.omittedServices = append(candidate.omittedServices, shape.HashService(service))
 	}
 	return candidate
+}
+
+// splitTokens returns the tokens of display text, which every container must have, and those of variants.
+func (c *Candidate) splitTokens() (text, variants []uint64) {
+	textCount := len(c.Tokens) - c.variantCount
+	return c.Tokens[:textCount], c.Tokens[textCount:]
 }
 
 // Match is a container of a candidate. The zero value stands for none.

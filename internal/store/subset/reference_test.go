@@ -19,7 +19,8 @@ import (
 func countLabels(flow *shape.Shape) int { return flow.SpanCount - flow.IgnoredCount }
 
 // mayHaveRoot is the rule for roots and duration bands.
-func mayHaveRoot(part, whole *shape.Shape) bool {
+func mayHaveRoot(candidate, container *record) bool {
+	part, whole := candidate.stored, container.stored
 	partKind, wholeKind := part.GetRootKind(), whole.GetRootKind()
 	if wholeKind == shape.SeveralRoots {
 		return false
@@ -27,31 +28,32 @@ func mayHaveRoot(part, whole *shape.Shape) bool {
 	if partKind == shape.NoRoot || wholeKind == shape.NoRoot {
 		return true
 	}
-	hasEqualLabel := fmt.Sprint(part.GetRoot()) == fmt.Sprint(whole.GetRoot())
+	hasEqualLabel := candidate.whole.GetRoot().Identity == container.whole.GetRoot().Identity
 	return (hasEqualLabel || partKind == shape.SharedRoot || wholeKind == shape.SharedRoot) &&
 		(part.DurationThreshold == whole.DurationThreshold ||
 			wholeKind == shape.SharedRoot && part.DurationThreshold < whole.DurationThreshold)
 }
 
-// hasLabels is the rule for labels. It compares their text.
-func hasLabels(part, whole *shape.Shape, mergesSiblings bool) bool {
+// hasLabels is the rule for labels. It compares the identities of all of candidate's with those that container stores.
+func hasLabels(candidate, container *record, mergesSiblings bool) bool {
+	part, whole := candidate.stored, container.stored
 	omitted, omitsAny := whole.ListOmittedServices()
-	available := map[string]int{}
-	for _, node := range whole.Nodes {
-		available[fmt.Sprint(whole.Labels[node.Label])]++
+	available := map[uint64]int{}
+	for _, node := range container.whole.Nodes[:len(whole.Nodes)] {
+		available[container.whole.Labels[node.Label].Identity]++
 	}
 	size := countLabels(part)
-	for index, node := range part.Nodes {
-		label := part.Labels[node.Label]
+	for index, node := range candidate.whole.Nodes {
+		label := candidate.whole.Labels[node.Label]
 		if part.IsIgnoredOrphan(index) {
 			size--
 			continue
 		}
-		if available[fmt.Sprint(label)] <= 0 && !omitsAny && !slices.Contains(omitted, label.Service) {
+		if available[label.Identity] <= 0 && !omitsAny && !slices.Contains(omitted, label.Service) {
 			return false
 		}
 		if !mergesSiblings {
-			available[fmt.Sprint(label)]--
+			available[label.Identity]--
 		}
 	}
 	partOmitted, _ := part.ListOmittedServices()
@@ -60,14 +62,28 @@ func hasLabels(part, whole *shape.Shape, mergesSiblings bool) bool {
 			return false
 		}
 	}
-	return mergesSiblings || size < countLabels(whole)
+	if mergesSiblings {
+		return countDistinctTexts(part) <= countLabels(whole)
+	}
+	return size < countLabels(whole)
+}
+
+// countDistinctTexts returns the lowest number of spans that a container needs, even if it omits their services.
+func countDistinctTexts(flow *shape.Shape) int {
+	texts := map[string]bool{}
+	for index, node := range flow.Nodes {
+		if !flow.IsIgnoredOrphan(index) {
+			texts[fmt.Sprint(flow.Labels[node.Label])] = true
+		}
+	}
+	return len(texts)
 }
 
 // findByScan returns the fingerprint of the best container of candidate among records, or zero.
 func findByScan(records []*record, candidate *record, rules *model.IdentityRules) model.Fingerprint {
 	containers := slices.DeleteFunc(slices.Clone(records), func(other *record) bool {
 		return other.Fingerprint == candidate.Fingerprint || other.start > candidate.start ||
-			!mayHaveRoot(candidate.stored, other.stored) || !hasLabels(candidate.stored, other.stored, rules.MaxSiblingCount > 0)
+			!mayHaveRoot(candidate, other) || !hasLabels(candidate, other, rules.MaxSiblingCount > 0)
 	})
 	if len(containers) == 0 {
 		return model.Fingerprint{}
@@ -171,6 +187,7 @@ func TestTornTraceOfAKnownFlowIsASubset(t *testing.T) {
 			continue
 		}
 		index := addRecords(subset.Index{}, 1, 0, whole)
+		olderIndex := addRecords(subset.Index{}, 1, 0, &record{Shape: whole.Shape, stored: whole.older})
 		for range 8 {
 			kept := tearSpans(random, spans)
 			if len(kept) == 0 {
@@ -180,6 +197,10 @@ func TestTornTraceOfAKnownFlowIsASubset(t *testing.T) {
 			if torn.isAnnounced() && torn.Fingerprint != whole.Fingerprint {
 				match := findMatch(t, index, torn, rules)
 				require.Equal(t, whole.Fingerprint, match.Fingerprint, "seed %d: %v of %v", seed, kept, spans)
+				// An older shape does not show whether its root shares a span ID.
+				if whole.older.GetRootKind() == whole.stored.GetRootKind() {
+					require.True(t, findMatch(t, olderIndex, torn, rules).IsFound(), "seed %d: %v of %v", seed, kept, spans)
+				}
 				checkedCount++
 			}
 		}

@@ -102,6 +102,60 @@ func TestRule(t *testing.T) {
 	}
 }
 
+// buildCodes returns a root with one child for each of codes.
+func buildCodes(codes ...any) []span {
+	spans := buildFan("checkout" + strings.Repeat(" charge", len(codes)))
+	for index, code := range codes {
+		spans[1+index].code = code
+	}
+	return spans
+}
+
+func TestLabelsCompareByIdentityUnlessAShapeIsOlder(t *testing.T) {
+	rules, prefix := &model.IdentityRules{TagKeys: []string{codeKey}}, strings.Repeat("é", 600)
+	longRoot, filler := "checkout "+prefix, " "+strings.Repeat("etl/step1 ", 3)
+	for name, test := range map[string]struct {
+		whole, part []span
+		isSubset    bool
+	}{
+		"equal type":       {buildCodes(503, "503", 200), buildCodes("503", 503), true},
+		"other type":       {buildCodes(503, 200), buildCodes("503"), false},
+		"repeated type":    {buildCodes(503, "503", 200), buildCodes(503, 503), false},
+		"equal long value": {buildCodes(prefix+"a", 200), buildCodes(prefix + "a"), true},
+		"other long value": {buildCodes(prefix+"a", 200), buildCodes(prefix + "b"), false},
+		"equal long name":  {buildFan(longRoot + "a fraud"), buildFan(longRoot + "a"), true},
+		"other long name":  {buildFan(longRoot + "a fraud"), buildFan(longRoot + "b"), false},
+		"omitted long name": {
+			append(buildTruncatedFan(filler), span{id: 9000, parent: 1, service: "shop", name: prefix, start: -1}),
+			buildTruncatedFan("shop/" + prefix), true,
+		},
+		"omitted other name": {
+			append(buildTruncatedFan(filler), span{id: 9000, parent: 1, service: "shop", name: prefix, start: -1}),
+			buildTruncatedFan("shop/refund"), false,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			whole, part := buildRecord(t, test.whole, rules), buildRecord(t, test.part, rules)
+			isSubset := func(whole, part *record) bool {
+				return findMatch(t, addRecords(subset.Index{}, 1, 0, whole), part, rules).IsFound()
+			}
+			require.Equal(t, test.isSubset, isSubset(whole, part))
+			olderWhole := &record{Shape: whole.Shape, stored: whole.older}
+			olderPart := &record{Shape: part.Shape, stored: part.older}
+			require.True(t, isSubset(whole, olderPart))
+			require.Equal(t, name != "omitted other name", isSubset(olderWhole, part))
+		})
+	}
+}
+
+func TestIgnoredOrphansThatAShapeOmitsAreLeftOut(t *testing.T) {
+	rules := &model.IdentityRules{NameRules: []model.NameRule{{Pattern: "dns", IsIgnored: true}}, KeepsIgnoredLabels: true}
+	whole := buildFan("checkout charge" + strings.Repeat(" dns", 10_000))
+	torn := buildRecord(t, whole[1:], rules)
+	require.True(t, torn.stored.IsTruncated())
+	require.True(t, findMatch(t, addRecords(subset.Index{}, 1, 0, buildRecord(t, whole, rules)), torn, rules).IsFound())
+}
+
 func TestShapeThatHasExpiredAndReturnedLosesItsOpeningTime(t *testing.T) {
 	rules := new(model.IdentityRules)
 	whole, torn := buildRecord(t, buildFan("checkout charge"), rules), buildRecord(t, buildFan("checkout"), rules)

@@ -52,7 +52,8 @@ func (s *chunkSearch) offerMatch(rank uint16) {
 func (s *chunkSearch) searchUntruncated() {
 	var rarest []uint16
 	s.lists = s.lists[:0]
-	for _, token := range s.candidate.Tokens {
+	text, variants := s.candidate.splitTokens()
+	for _, token := range text {
 		list := s.getPostings(token)
 		if len(list) == 0 {
 			return
@@ -62,14 +63,21 @@ func (s *chunkSearch) searchUntruncated() {
 			rarest = list
 		}
 	}
-	signature := computeSignature(s.candidate.Tokens)
+	signature := computeSignature(text)
 	for _, rank := range s.selectBySize(rarest) {
 		if s.signatures[rank]&signature == signature && !s.headers[rank].isTruncated && s.isEligible(rank) &&
-			!slices.ContainsFunc(s.lists, func(list []uint16) bool { return !hasRank(list, rank) }) {
+			!slices.ContainsFunc(s.lists, func(list []uint16) bool { return !hasRank(list, rank) }) &&
+			s.hasVariants(rank, variants) {
 			s.offerMatch(rank)
 			return
 		}
 	}
+}
+
+// hasVariants reports whether the untruncated container at rank has the tokens variants, or has no variants at all.
+func (s *chunkSearch) hasVariants(rank uint16, variants []uint64) bool {
+	return !s.headers[rank].hasVariants ||
+		!slices.ContainsFunc(variants, func(token uint64) bool { return !hasRank(s.getPostings(token), rank) })
 }
 
 // searchTruncated tries each truncated container, because those have labels that no list of postings shows.
@@ -88,7 +96,11 @@ func (s *chunkSearch) isInTruncated(rank uint16) bool {
 	lacksService := func(service uint64) bool {
 		return !hasToken(getPresenceToken(service)) && !hasToken(getOmissionToken(service))
 	}
+	tokens := s.candidate.Tokens
+	if !s.headers[rank].hasVariants {
+		tokens, _ = s.candidate.splitTokens()
+	}
 	return hasToken(anyOmissionToken) ||
-		!slices.ContainsFunc(s.candidate.Tokens, lacksLabel) &&
+		!slices.ContainsFunc(tokens, lacksLabel) &&
 			!slices.ContainsFunc(s.candidate.omittedServices, lacksService)
 }

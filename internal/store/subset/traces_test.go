@@ -23,6 +23,8 @@ import (
 const (
 	client = ptrace.SpanKindClient
 	server = ptrace.SpanKindServer
+
+	codeKey = "code"
 )
 
 type span struct {
@@ -30,13 +32,17 @@ type span struct {
 	service, name string
 	kind          ptrace.SpanKind
 	start, length time.Duration
+	// code is nil or the value of the attribute codeKey.
+	code any
 }
 
 // record is what the registry stores of a trace.
 type record struct {
 	fingerprint.Shape
 	stored *shape.Shape
-	start  model.Time
+	// older is the shape as an earlier release stores it, and whole has all nodes and Label.Identity.
+	older, whole *shape.Shape
+	start        model.Time
 }
 
 func (r *record) isAnnounced() bool { return r.IsComplete || r.HasExternalParent }
@@ -52,6 +58,9 @@ func encodeSpans(t testing.TB, spans []span) []byte {
 		added.SetParentSpanID(pcommon.SpanID{6: byte(source.parent >> 8), 7: byte(source.parent)})
 		added.SetName(source.name)
 		added.SetKind(source.kind)
+		if source.code != nil {
+			require.NoError(t, added.Attributes().PutEmpty(codeKey).FromRaw(source.code))
+		}
 		added.SetStartTimestamp(pcommon.Timestamp(time.Hour + source.start))
 		added.SetEndTimestamp(pcommon.Timestamp(time.Hour + source.start + source.length))
 	}
@@ -79,6 +88,10 @@ func buildRecord(t testing.TB, spans []span, rules *model.IdentityRules) *record
 	require.NoError(t, builder.AddSpans(data, rules))
 	result.stored, err = new(shape.Decoder).Decode(builder.Encode(result.SpanCount, result.DurationBand))
 	require.NoError(t, err)
+	builder.IsBeforeVersion6 = true
+	result.older, err = new(shape.Decoder).Decode(builder.Encode(result.SpanCount, result.DurationBand))
+	require.NoError(t, err)
+	result.whole = builder.BuildWithIdentities(result.SpanCount)
 	return result
 }
 
@@ -101,6 +114,7 @@ func generateSpans(random *rand.Rand) (spans []span) {
 			added.service, added.name = fmt.Sprint("service", random.IntN(2)), string(rune('a'+random.IntN(3)))
 			added.kind, added.start = kind, time.Duration(len(spans))
 			added.length = time.Duration(1+2*random.IntN(2)) * time.Second
+			added.code = []any{nil, nil, 503, "503"}[random.IntN(4)]
 			if isLarge && index < 18 {
 				added.service, added.name = "service0", fmt.Sprint(len(spans), strings.Repeat("x", 1000))
 			}
@@ -115,6 +129,9 @@ func generateSpans(random *rand.Rand) (spans []span) {
 
 func generateRules(random *rand.Rand) *model.IdentityRules {
 	rules := &model.IdentityRules{MaxSiblingCount: max(random.IntN(4)-1, 0), KeepsIgnoredLabels: true}
+	if random.IntN(2) == 0 {
+		rules.TagKeys = []string{codeKey}
+	}
 	if random.IntN(2) == 0 {
 		rules.DurationThresholds = []time.Duration{2 * time.Second}
 	}
