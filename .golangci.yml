@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [simulation, interop, knownissues]
+  build-tags: [long, simulation, interop, knownissues]
 
 issues:
   max-issues-per-linter: 0
