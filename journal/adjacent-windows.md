@@ -4,7 +4,7 @@
 
 A link meant its target's nearest window. Which one that is stays unknown for up to a lookback, so links waited: in deferred tasks, in provisional
 groups with stored edges, and with capacity reserved in their groups. That took about 700 lines and up to one more lookback of streams.
-[No wait could be exact](nearest-window.md), because the bucket's deadline comes first.
+[No wait could be exact](bugs/nearest-window.md), because the bucket's deadline comes first.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Blocks have a sequence number
 
 **Problem.** A block that a writer repeats on its standby stream can stay in both streams. Format version 5 recognized the copy by
-[comparing runs](repeated-block-counts.md), so a block with a client's own equal spans could not be repeated, and its requests failed with its follower.
+[comparing runs](bugs/repeated-block-counts.md), so a block with a client's own equal spans could not be repeated, and its requests failed with its follower.
 
 **Choice.** A block's header has the number of requests that its writer has received earlier in the epoch. A record's ordinal is that number
 plus its index, so a request has the same ordinal in every stream, and assembly compares one integer that each run already carries.

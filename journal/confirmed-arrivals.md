@@ -1,7 +1,7 @@
 # Two clocks confirm each arrival time
 
 **Problem.** A machine cannot see a fault of both of its clocks. A suspension backdated arrivals by 500 ms until the next heartbeat, and a jump
-below the [gap detector's](clock-jumps.md) 250 ms postdated them by 139 ms. On the metadata leader, either fault spread to every node with the next
+below the [gap detector's](bugs/clock-jumps.md) 250 ms postdated them by 139 ms. On the metadata leader, either fault spread to every node with the next
 heartbeats: in a test, a healthy node was 138 ms ahead.
 
 **Choice.** Each commit already involves a second machine. The follower returns the bounds of its cluster time after its sync, a moment between

@@ -54,18 +54,18 @@ The same comparison with b5087fd had no violation either. One run of 9eec188 wai
 
 | Change | Cost |
 |---|---|
-| [The lease](unmarked-torn-traces.md) | Without a metadata quorum, ingest stops after 12 s. A crash marks about 15 s of records, and an outage of all nodes up to 156 s beyond its end. |
-| [Current reads](stale-reads.md) | Every read except `status` needs the metadata quorum. `explain` takes 2 to 3 s. |
+| [The lease](bugs/unmarked-torn-traces.md) | Without a metadata quorum, ingest stops after 12 s. A crash marks about 15 s of records, and an outage of all nodes up to 156 s beyond its end. |
+| [Current reads](bugs/stale-reads.md) | Every read except `status` needs the metadata quorum. `explain` takes 2 to 3 s. |
 | Expiry by the quorum | Downtime extends the retention. |
 | Node identity | A cluster is created 5 s later. A metadata majority that moves away from silent machines needs an operator. |
-| [Evictions](faulty-machines.md) | Each marks about 15 s of records. |
+| [Evictions](bugs/faulty-machines.md) | Each marks about 15 s of records. |
 | A current `status` | It can take 2.5 s after a failure. |
-| [Silences](silent-node.md) | For up to 18 minutes after a machine fails silently, new flows that are part of a stored one are not announced. |
+| [Silences](bugs/silent-node.md) | For up to 18 minutes after a machine fails silently, new flows that are part of a stored one are not announced. |
 | Memory for a takeover | Three nodes refuse spans at a third of their memory budget instead of half. |
 | Backoff of clients | A connection that a full gRPC port closes marks about 150 s of records. A blocked queue's marks last up to 45 s longer. |
-| [Retained logs](second-history.md) | Released logs stay for up to 24 hours while a member is down, and after a restart of all nodes. |
-| [Early fragments](early-fragments.md) | Near a silence or a blocked Collector, new flows are announced only at the end of their bucket. |
-| [Long pauses](long-pauses.md) | A paused process hides new flows that are part of a stored one until it resumes or ends. |
-| [Backoff after a refusal](backoff-marks.md) | A refusal marks 7.5 to 45 s of records instead of 4 s. |
+| [Retained logs](bugs/second-history.md) | Released logs stay for up to 24 hours while a member is down, and after a restart of all nodes. |
+| [Early fragments](bugs/early-fragments.md) | Near a silence or a blocked Collector, new flows are announced only at the end of their bucket. |
+| [Long pauses](bugs/long-pauses.md) | A paused process hides new flows that are part of a stored one until it resumes or ends. |
+| [Backoff after a refusal](bugs/backoff-marks.md) | A refusal marks 7.5 to 45 s of records instead of 4 s. |
 | Operators' commands | Each takes one more metadata commit and one more request. |
 | Small budgets | Assembly holds 18% less with 256 MiB, and half as much with up to 190 MiB. |

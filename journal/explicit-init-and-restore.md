@@ -3,7 +3,7 @@
 **Problem.** A node had the same arguments at a first start, after the loss of its disk, in a restore and in a drill, so it guessed from
 addresses, seeds and IDs. Each guess had a counterexample with equal inputs and the opposite right answer. Nine expected-failure tests showed
 second clusters that acknowledged spans, restores that a later node undid, and two restores with one ID. The
-[earlier proof](indistinguishable-restores.md) that no fix exists assumed equal inputs, which one command ends.
+[earlier proof](bugs/indistinguishable-restores.md) that no fix exists assumed equal inputs, which one command ends.
 
 **Choice.** `flowdedup init` creates, `flowdedup restore` stamps a directory with a new incarnation, and `serve` only joins.
 The creation delay, the stop of second clusters, the calls to removed founders, forks, the withheld record and retained logs are deleted.

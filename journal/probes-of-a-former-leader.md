@@ -4,7 +4,7 @@
 
 **How it showed.** While the metadata group had no leader, up to eight nodes a round exchanged 32 KiB in each direction with the former leader.
 
-**Cause.** A node whose heartbeats fail probes its route to the leader ([faulty-link-between-zones.md](faulty-link-between-zones.md)). It did so even if that
+**Cause.** A node whose heartbeats fail probes its route to the leader ([faulty-link-between-zones.md](bugs/faulty-link-between-zones.md)). It did so even if that
 replica had answered each heartbeat with a redirect, which shows that the route works and that no detour would help.
 
 **Fix.** `consensus.Client` records the addresses whose last attempt ended with a redirect, and such a replica is not probed. It has no other cost.

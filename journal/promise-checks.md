@@ -104,13 +104,13 @@ A history on 29975e5 and 7d3a50f, with nine nodes, 790,000 spans and 77 faults, 
 - **Soak, 86ef8d7.** Nine nodes in three zones took 21.6 million spans of skewed traffic with links in an hour, through 94 kills, stops, pauses
   and partitions. `gen --verify` found no violation, and every bucket was sealed within 33 s. The two nodes without faults peaked at 102 and
   95 MiB after 9 minutes, about 120 MiB after 30, and 145 MiB after 58, of a budget of 512 MiB. Whether that growth ends is not known.
-- **Simulation, 3f77226.** Of the 1,200 seeds from 52000001 on, [one failed](full-replica.md#still-open).
+- **Simulation, 3f77226.** Of the 1,200 seeds from 52000001 on, [one failed](bugs/full-replica.md#still-open).
 - **Simulation, 828d15d.** All 2,000 seeds from 52001201 on passed.
 - **Simulation, a89aa78.** All 4,000 seeds from 52003201 on passed.
 - **Simulation, 2c24cde.** Of the 2,800 seeds from 52007201 on, 52009738 failed: three buckets were not sealed 121 to 127 s after their end.
-  The link worker kept progressing [through a hub](hub-in-a-backlog.md), in the small batches of an even seed.
+  The link worker kept progressing [through a hub](bugs/hub-in-a-backlog.md), in the small batches of an even seed.
 - **Simulation, 7d3a50f.** Seed 2 of `TestClusterCatchesUpDespiteASlowMachine` reached an excess lag of 10.001 s, which it had not on e50f05c.
-  It is [fixed](slow-machine-after-suspension.md).
+  It is [fixed](bugs/slow-machine-after-suspension.md).
 - **Soak, bd27b86.** Five nodes took 3.3 million spans in 110 minutes, through 168 faults, without a violation. Every bucket was sealed within 36 s.
   The two nodes without faults peaked at about 100 MiB after 12 minutes, 145 MiB after 62, and 153 and 165 MiB at the end, of a budget of 256 MiB.
   One's live heap grew from 25 to about 43 MiB, half of that in Pebble's caches and memtables. Its goroutines stayed at 140. The growth had slowed, but not ended.

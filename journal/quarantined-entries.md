@@ -1,6 +1,6 @@
 # A group gave up entries that a quarantined store held
 
-**Problem.** If a [merge](merged-quarantines.md) was impossible or failed, each damaged replica lowered its `restoreFloor` to the intact log,
+**Problem.** If a [merge](bugs/merged-quarantines.md) was impossible or failed, each damaged replica lowered its `restoreFloor` to the intact log,
 and the group continued from that one. Two tests ended with 11 of 16 committed keys: one damaged and one emptied replica beside a lagging third,
 and two replicas with damaged batch counters. A group with one damaged and two emptied replicas stayed down, and `status` did not name it.
 

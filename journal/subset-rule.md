@@ -1,7 +1,7 @@
 # New flows by the subset rule
 
 **Problem.** `new` was right only if the cluster knew every time at which a client may have dropped spans. It inferred those from TCP state,
-DNS, user agents and assumed backoffs ([silent node](silent-node.md), [early fragments](early-fragments.md)), and 18 known bugs were gaps in that list.
+DNS, user agents and assumed backoffs ([silent node](bugs/silent-node.md), [early fragments](bugs/early-fragments.md)), and 18 known bugs were gaps in that list.
 An application that crashes needs no fault of the cluster at all. With 24 SDK processes, one crash caused 8 to 16 false new flows, and one killed node hid 28 of 33 real ones.
 
 **Rule.** A flow's first record is `new` unless an earlier stored shape has all of its labels ([docs](../docs/new-flows.md)). A torn trace is a subset of

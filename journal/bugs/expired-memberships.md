@@ -1,7 +1,7 @@
 # The export counted delivered traces as expired
 
 **Symptom.** `flowdedup_export_expired_traces_total` included traces that another group delivered, but only if the leader had not listed them before they expired.
-The number of lost traces [cannot be exact in bounded state](../export-ranges.md).
+The number of lost traces [cannot be exact in bounded state](export-ranges.md).
 
 **Change.** The definition changed. `flowdedup_export_expired_memberships_total` counts each addition that expires before the export has sent it or left it to
 another group, whether or not the leader had listed it. No lookup in other shards follows an expiry any more.

@@ -17,7 +17,7 @@ import (
 
 // The members outside the metadata group store a copy of the state. It is used only if neither the leader's replica
 // nor a running member has a state that is as new. The cluster has acted on later versions, so the time since
-// the copy's cursor is marked as lost. journal/lost-metadata.md has the argument.
+// the copy's cursor is marked as lost. journal/bugs/lost-metadata.md has the argument.
 
 const (
 	stateCopyFileName = "state"

@@ -14,7 +14,7 @@ import (
 
 // If a voter's quarantined log is ahead of every other log, that voter rebuilds its replica from the readable parts of
 // the quarantined voters and of the most advanced intact one. The result is validated like any restarted replica.
-// See journal/merged-quarantines.md.
+// See journal/bugs/merged-quarantines.md.
 
 const (
 	minMergeDelay = time.Second

@@ -10,7 +10,7 @@ occurrence counts are exact. `span_count` and the late counts count deliveries. 
 **Fix.** The sealing follower cannot tell whether the block was acknowledged, so it keeps it, and assembly recognizes the copy. Equal runs with the
 same writer and arrival millisecond count as often as they occur in any one stream. Alone, that would undercount a client that sends equal spans
 twice in a millisecond, if they fall into two blocks that commit on different streams. So the writer confines the second block to the stream of the
-first. No request ID is needed in the summaries, which [architecture.md](architecture.md) rejected, and no format changes. The rule applies from format
+first. No request ID is needed in the summaries, which [architecture.md](../architecture.md) rejected, and no format changes. The rule applies from format
 version 5 on, so that all owners of a partition report the same counts.
 
 **Tests.** `TestRequestThatTwoStreamsHaveLoggedIsCountedOnce`, which was expected to fail, `TestOnlyRunsThatAWriterLogsOnTwoStreamsAreRepeated`,

@@ -31,7 +31,7 @@ The cost is ledger version 3, and memory for the records of expired buckets.
 
 The overload targets are still missed: in two runs, SDKs, Collectors and clients with a long backoff had 90 to 95% of the flows
 whole, the last at 76% of capacity.
-Admission was not changed. [admission-queue.md](admission-queue.md) has the earlier attempts.
+Admission was not changed. [admission-queue.md](../admission-queue.md) has the earlier attempts.
 
 ### Seeds 1 to 500 under these checks
 

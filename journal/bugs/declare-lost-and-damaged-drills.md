@@ -19,7 +19,7 @@
 **Symptom.** One of three nodes failed, the others were restarted for a backup, and the first was declared lost. The unsealed buckets got
 `may_have_lost_spans`, although they had every span.
 
-**Cause.** Restarted replicas need every voter for their [validation](raft-rejoining.md), so the command forces each shard, which marks its unsealed buckets.
+**Cause.** Restarted replicas need every voter for their [validation](../raft-rejoining.md), so the command forces each shard, which marks its unsealed buckets.
 
 **Failed attempt.** The loss entry carried the highest progress that the metadata had counted for the shard. If a majority of the voters had a log, and
 the survivor had reached that progress, it marked nothing. That [changed representatives without a mark](forced-shard-representatives.md), and was undone.

@@ -2,7 +2,7 @@
 
 ## `spans_accepted` and `requests_refused` decreased
 
-The [independent check](independent-check.md) saw drops of 41,000 to 950,000 spans after crashes and partitions.
+The [independent check](../independent-check.md) saw drops of 41,000 to 950,000 spans after crashes and partitions.
 
 **Cause.** `/stats` added values that were only in memory: those that it polled from the members, and those of the leader's latest
 heartbeats. The next answer lacked them if that process had failed.
@@ -16,7 +16,7 @@ Totals can still decrease while an earlier release leads the metadata group or a
 
 ## Abandoned HTTP requests count as late (open)
 
-A developer [measured](abandoned-requests.md#result) 17,390 late spans for 16,895 through a TCP proxy, an excess of one request.
+A developer [measured](../abandoned-requests.md#result) 17,390 late spans for 16,895 through a TCP proxy, an excess of one request.
 
 No receiver can prevent that. If a fault begins between the append and the response, the request is saved, and its client retries.
 If a proxy delivers the body before the client's FIN, the node has received the same bytes as from a waiting client, which

@@ -2,7 +2,7 @@
 
 ## Downloads
 
-Found when the [read budget](read-budget.md) was built. Two slow but steady downloads held the budget of a 1 GiB node, so every other scan
+Found when the [read budget](../read-budget.md) was built. Two slow but steady downloads held the budget of a 1 GiB node, so every other scan
 failed for as long as they ran. Only a stalled client was dropped.
 
 Dropping every slow client would keep a download over a slow link from ever finishing on a busy node. Instead, the first read in the queue

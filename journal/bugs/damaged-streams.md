@@ -26,5 +26,5 @@ Up to 8 MiB/s of reads for logs and 16 MiB/s for checkpoints on each node, as ba
 
 ## Still open
 
-Restoring a failed node's stream copies is still paced while commits are late ([checkpoints.md](checkpoints.md)). Without the pacing,
+Restoring a failed node's stream copies is still paced while commits are late ([checkpoints.md](../checkpoints.md)). Without the pacing,
 one failure delayed requests by 1.8 s. `status` is `DEGRADED` until the copies exist or are released.

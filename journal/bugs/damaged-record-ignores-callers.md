@@ -2,7 +2,7 @@
 
 **Found by** an independent test of recent fixes.
 
-**How it showed.** With its seeds gone, such a node never rejoined. That was a regression of the [fix for drills](copy-with-a-damaged-record-joins-the-original.md).
+**How it showed.** With its seeds gone, such a node never rejoined. That was a regression of the [fix for drills](../copy-with-a-damaged-record-joins-the-original.md).
 
 **Cause.** `handleDiscover` returned its error before it stored the caller's address.
 

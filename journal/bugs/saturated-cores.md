@@ -1,6 +1,6 @@
 # A cluster on saturated cores stays unavailable
 
-Found by the developers with 200 nodes on one machine ([idle-cost.md](idle-cost.md#saturation)). It is open.
+Found by the developers with 200 nodes on one machine ([idle-cost.md](../idle-cost.md#saturation)). It is open.
 
 `saturated_core_keeps_cluster_down` sends 150,000 spans/s for 40 s to 64 nodes on one core. In the longest run, `status` was still
 `UNAVAILABLE` 3 minutes after the load. On three cores, it stayed `OK` during the load. All runs were on a busy machine.
@@ -19,7 +19,7 @@ through the three nodes of the metadata group, 5,070 stream probes and 2,785 dia
 A node whose metadata was over 3 s old paused its stream reads, and searched for detours only to the metadata group. In one run, the cluster
 was still unavailable a minute after the load, with nine periods of leadership. The change was not kept.
 
-In [a second attempt](experiments/congestion-mode.patch), a node is *congested* while eight peers have responded late within 15 s.
+In [a second attempt](../experiments/congestion-mode.patch), a node is *congested* while eight peers have responded late within 15 s.
 Each row adds to the previous one. The machine's load average was about 100 on 32 cores.
 
 | While congested | Runs | After the load |

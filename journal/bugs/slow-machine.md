@@ -1,6 +1,6 @@
 # One slow machine kept the cluster behind
 
-Found by the developers in benchmarks ([checkpoints.md](checkpoints.md)): with one node at about half speed, the cluster stayed overloaded
+Found by the developers in benchmarks ([checkpoints.md](../checkpoints.md)): with one node at about half speed, the cluster stayed overloaded
 for 15 minutes, and missed the deadline.
 
 ## Cause

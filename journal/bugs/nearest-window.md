@@ -30,4 +30,4 @@ The link cursor moves in steps of 20 s, and the wait ends at its first stop from
 
 **Cost.** None.
 
-**Later.** [The definition changed](adjacent-windows.md), and the wait is gone.
+**Later.** [The definition changed](../adjacent-windows.md), and the wait is gone.

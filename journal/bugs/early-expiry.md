@@ -14,7 +14,7 @@ Independent testers found these on real processes. The tests are in `internal/cl
 
 ## Fix
 
-The metadata leader commits the [horizon](../docs/cluster.md#expiry), and shards report what they have removed. Marks are
+The metadata leader commits the [horizon](../../docs/cluster.md#expiry), and shards report what they have removed. Marks are
 pruned by those reports. The difference between the times of two consecutive versions is a gap if it is 5 s or more, and
 gaps age no bucket. Streams are sealed at a gap of a minute, so that assemblers skip its epochs.
 

@@ -1,6 +1,6 @@
 # Latency and shared suspensions backdated arrivals
 
-**Found by** independent testers: the first in a [recorded history](promise-checks.md), the second from reading. Each test failed without its fix.
+**Found by** independent testers: the first in a [recorded history](../promise-checks.md), the second from reading. Each test failed without its fix.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

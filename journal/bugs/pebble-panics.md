@@ -15,7 +15,7 @@ write of a blob file still fails as before, so that a compaction that lacks spac
 **Tests.** `TestWriteErrorCausesNoPanicAndNoLoss` panics without the fix. `TestBlobFileThatLacksSpaceIsWrittenAgain` failed with its first version.
 
 **Limits.** Pebble retries the flush of an open for as long as the disk fails. A compaction whose last 4 KiB lack space ends the node.
-The double unlock that [simulation.md](simulation.md) mentions did not show, so the simulation still accepts a panic after a disk error.
+The double unlock that [simulation.md](../simulation.md) mentions did not show, so the simulation still accepts a panic after a disk error.
 
 ## Fatal errors lost their cause
 

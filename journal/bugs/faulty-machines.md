@@ -16,7 +16,7 @@ Independent testers found the first eight on real processes, and the simulation 
 
 ## Fix
 
-The leader [evicts](../docs/cluster.md#evictions) a faulty node: it marks the node down, and records why in the metadata, so that neither
+The leader [evicts](../../docs/cluster.md#evictions) a faulty node: it marks the node down, and records why in the metadata, so that neither
 a restart nor a new leader undoes it. The evidence is the peers' probes, the count of crashes and silences, and the node's own report of its disk and
 certificate. Followers depose a leader that is down and does not hand over. The log goes through a bounded queue.
 A heartbeat makes a node live only if its version shows that responses reach it.

@@ -23,7 +23,7 @@ A resource within 1/64 of an export request's limit can still exceed it: without
 
 ## Open
 
-The two loads that [exceeded a budget of 128 MiB](extraction.md#a-memory-budget-of-128-mib) by up to 34% now peak at 123 to 127 MiB, in one
+The two loads that [exceeded a budget of 128 MiB](../extraction.md#a-memory-budget-of-128-mib) by up to 34% now peak at 123 to 127 MiB, in one
 run each with the same disk faults. No change here was aimed at them. One request of 60 MiB still takes such a node to 278 MiB
 (`large_request_exceeds_small_budget`). Receiving, logging and storing would all have to stream it.
 

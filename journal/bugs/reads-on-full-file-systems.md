@@ -1,6 +1,6 @@
 # Reads failed while most file systems had no free byte
 
-**Found by** an independent check, in which another program filled the disks. [full-disk.md](full-disk.md) had accepted it.
+**Found by** an independent check, in which another program filled the disks. [full-disk.md](../full-disk.md) had accepted it.
 
 **Symptom.** Every read failed with 503, although all data was intact and every node ran.
 

@@ -1,6 +1,6 @@
 # Under load, missing copies of logs were restored at 4 MiB/s
 
-**Found by** the developer of [checkpoints](checkpoints.md#causes). At 780,000 spans/s, most streams of a dead node expired before they had a
+**Found by** the developer of [checkpoints](../checkpoints.md#causes). At 780,000 spans/s, most streams of a dead node expired before they had a
 second copy, so one more disk failure would have lost acknowledged spans.
 
 **Cause.** All copying was paced after a late commit and while decisions were behind, which under high load is always.

@@ -1,6 +1,6 @@
 # Input that the specification allows is refused
 
-Found by an independent check of the contract ([contract-check.md](contract-check.md)). It is narrowed, and still open.
+Found by an independent check of the contract ([contract-check.md](../contract-check.md)). It is narrowed, and still open.
 
 ## Shared resources
 
