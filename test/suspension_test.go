@@ -77,6 +77,28 @@ func TestSuspensionOfBothClocksBackdatesNoArrival(t *testing.T) {
 	})
 }
 
+func TestNodeWhoseClocksWereSuspendedExplainsAnAcknowledgedTrace(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		const suspension = 900 * time.Millisecond
+		for round := range 9 { // Each node, at different times within an epoch.
+			index, id := round%3, harness.NewTraceID(1+round)
+			c.Machines[index].SetPaused(true)
+			for elapsed := time.Millisecond; elapsed <= suspension; elapsed += time.Millisecond {
+				time.Sleep(time.Millisecond)
+				c.Machines[index].AdvanceMonotonicClock(-time.Millisecond)
+				c.Machines[index].SetClockOffset(-elapsed)
+			}
+			c.SendSpansTo((index+1)%3, harness.Span{Trace: id})
+			c.Machines[index].SetPaused(false)
+			explanation, err := c.NewClient(index).ExplainTrace(t.Context(), id)
+			require.NoError(t, err)
+			require.Len(t, explanation.Windows, 1, "round %d: %s", round, explanation.Summary)
+			c.Machines[index].SetClockOffset(0)
+			time.Sleep(5070 * time.Millisecond)
+		}
+	})
+}
+
 // requireCorrectArrivals sends a span to each of the nodes at indexes, every 20 ms for 2 s. An acknowledged one must
 // have an arrival within 100 ms of its request, and each node must acknowledge all from its fourth on.
 func requireCorrectArrivals(t *testing.T, c *simcluster.Cluster, indexes ...int) {

@@ -51,6 +51,7 @@ type Metadata interface {
 	state.View
 	FetchState(ctx context.Context) (*state.State, error)
 	GetCounters(ctx context.Context) (state.Counters, error)
+	SynchronizeClock()
 }
 
 // Config holds the dependencies that exist before the node has joined.

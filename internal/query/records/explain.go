@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -82,7 +83,9 @@ func (r *Reader) describeUnknownTrace(knownFrom model.Time, summary *StoreSummar
 // fetchTraceState waits until the partition of id has every span that was acknowledged before the call. A node that
 // has lost the partition without knowing it never gets that far.
 func (r *Reader) fetchTraceState(ctx context.Context, id model.TraceID) (assembly.TraceState, error) {
-	requestTime := r.GetTime()
+	// This node's clock may have stopped, and that of the span's writer may be ahead of the majority's.
+	r.Metadata.SynchronizeClock()
+	requestTime := r.GetTime().Add(state.ClockTolerance)
 	for assembledTo := model.Time(0); ; {
 		state, err := r.Assembly.ExplainTrace(ctx, id)
 		if err != nil || state.Known.To > requestTime {
