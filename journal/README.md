@@ -91,6 +91,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [uneven-delay-of-a-test-proxy.md](uneven-delay-of-a-test-proxy.md) | A test's proxy delayed responses unevenly |
 | [where-the-time-goes.md](where-the-time-goes.md) | Where the time goes at 20 million spans a second |
 | [checks/agent.md](checks/agent.md) | Independent check of the agent |
+| [checks/histories.md](checks/histories.md) | Recorded histories of the five promises |
 | [checks/replaced-tests.md](checks/replaced-tests.md) | Check of the tests that format 6 replaced |
 | [checks/subsets.md](checks/subsets.md) | Independent check of new flows, subsets and the read fixes |
 | [checks/upgrades-and-restores.md](checks/upgrades-and-restores.md) | Upgrades, `init`, `restore` and lost replicas |

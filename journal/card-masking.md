@@ -20,6 +20,7 @@ unknown fields are searched as bytes. It copies the request as it goes, from the
 | Try `%224111…` both with and without its escape | The first version. With 22 in front, Visa's test number is a valid Mastercard number, so the escape was masked too. The reading with the escape now has precedence. |
 | Check for a hexadecimal ID only around an ungrouped number | The first version. One of 200,000 random `traceparent` values lost digits: the span ID's last 11 and the flags `01`. |
 | Take letters on one side for a word, unless they complete a span ID | The first version. It changed the generator's 18-digit IDs in six of eight verified runs. Every hexadecimal word is now an ID. |
+| Require 14 characters of such a word | The second version. It masked the pod name `refund-317-677770-8673d170f3`, whose last group starts a shorter ID. |
 
 ## What cannot be decided
 

@@ -218,6 +218,7 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [expired-memberships.md](expired-memberships.md) | The export counted delivered traces as expired |
 | [expired-verdicts.md](expired-verdicts.md) | A subset whose first record had expired was listed as new |
 | [founder-without-a-log.md](founder-without-a-log.md) | A shard got no leader if a founder failed during its creation |
+| [explanation-after-a-suspension.md](explanation-after-a-suspension.md) | A node with a stopped clock called an acknowledged trace unknown |
 | [large-heartbeats.md](large-heartbeats.md) | An evicted node on a slow link was reported as down |
 | [leader-clock-rate.md](leader-clock-rate.md) | A leader's stopped or fast clock moved cluster time |
 | [misleading-reads.md](misleading-reads.md) | Misleading answers of the page and the commands |

@@ -18,7 +18,7 @@ each of 52 planted errors. An agent's further copies have unknown arrival times,
 | A slow Raft store delays no bucket past the deadline | 971323d4, 1.1 million; 9660fe11, 450,000. 900 ms for each read. | Evicted within 20 s. Sealed within 35 s. |
 | A slow Raft store's syncs | 36e493de, 208,000. 900 ms for each sync and read on the metadata leader. | It loses the leadership. No request fails. |
 
-The run of 1.1 million spans failed its verification, because the agents masked a pod name, which is now a known issue. The verifier leaves out a record
+The run of 1.1 million spans failed its verification, because the agents masked a pod name, which [is fixed](../card-masking.md). The verifier leaves out a record
 whose content differs, so it also reported missing flows and counts. A shorter run with that seed and `--mask none` had no violation.
 
 Faults of clocks and stores came from a build that replaces `host.NewSystemHost`, so Go's timers kept the true time.

@@ -84,7 +84,7 @@ func isInsideHexID(text []byte, start, end int) bool {
 	endsWord := last == len(text) || !isLetter(text[last])
 	prefix := text[first:start]
 	isBareNumber := len(prefix) == 0 || bytes.EqualFold(prefix, []byte("cc")) || bytes.EqualFold(prefix, []byte("acc"))
-	return startsWord && endsWord && last-first > minDigitCount && (!isBareNumber || last > end)
+	return startsWord && endsWord && (!isBareNumber || last > end)
 }
 
 // escapeLayouts lists the escape sequences of URLs and string literals that can end in a hexadecimal digit. A layout

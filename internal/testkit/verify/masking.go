@@ -9,7 +9,7 @@ import (
 var cardPattern = regexp.MustCompile(`^(2[2-7]|3[013-9]|4\d|5[0-8]|6\d|8[126]|9[78])\d{11,17}$`)
 
 // equalsApartFromMasking reports whether stored is expected, except that asterisks may replace a number that passes for
-// a card number. A generated ID that happens to have no letter can be one, which an agent then masks.
+// a card number. A generated ID or pod name that happens to have no letter can be one, which an agent then masks.
 func equalsApartFromMasking(stored, expected []byte) bool {
 	if len(stored) != len(expected) || bytes.Equal(stored, expected) {
 		return len(stored) == len(expected)
@@ -19,15 +19,24 @@ func equalsApartFromMasking(stored, expected []byte) bool {
 			continue
 		}
 		start := index
-		for index < len(stored) && stored[index] == '*' && expected[index] != '*' {
+		for index < len(stored) && isMaskedByte(stored, expected, index) {
 			index++
 		}
-		if !mayBeCardNumber(expected[start:index]) || isPartOfOtherNumber(expected[:start], expected[index:]) {
+		digits := bytes.ReplaceAll(expected[start:index], []byte("-"), nil)
+		if !mayBeCardNumber(digits) || isPartOfOtherNumber(expected[:start], expected[index:]) {
 			return false
 		}
 		index--
 	}
 	return true
+}
+
+// isMaskedByte reports whether an asterisk has replaced the byte at index, or it is a dash between two asterisks.
+func isMaskedByte(stored, expected []byte, index int) bool {
+	if expected[index] == '-' {
+		return index > 0 && bytes.HasPrefix(stored[index-1:], []byte("*-*"))
+	}
+	return stored[index] == '*' && expected[index] != '*'
 }
 
 // mayBeCardNumber reports whether text matches cardPattern and passes the Luhn check.

@@ -12,6 +12,10 @@ func TestNumberInsideAHexadecimalIDMayNotBeMasked(t *testing.T) {
 		isEqual          bool
 	}{
 		{"txn_****************", "txn_4111111111111111", true},
+		{"pay-******-**********", "pay-411111-1111111111", true},
+		{"pay-******-**********", "pay-411111-1111111112", false},
+		{"pay-*****************", "pay-411111-1111111111", false},
+		{"pay-***-******-****d170f3", "pay-317-677770-8673d170f3", false},
 		{"txn_cc****************", "txn_cc4111111111111111", true},
 		{"txn_ce****************", "txn_ce4111111111111111", false},
 		{"txn_****************dc", "txn_4111111111111111dc", false},
