@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -44,11 +43,6 @@ func TestSmallerFlowWithMoreOmittedLabelsThanItsShapeListsIsNew(t *testing.T) {
 		scheduler, batch := listSteps("scheduler", 300), listSteps("batch", 1200)
 		added := []harness.Span{{Service: "scheduler", Name: "added"}}
 		requireNew(t, storeFlow(c, buildChain(1, slices.Concat(scheduler, batch)...)))
-		smaller := storeFlow(c, buildChain(2, slices.Concat(scheduler[:1], batch[:1000], scheduler[1:], added)...))
-		var failure error
-		if !smaller.IsNew {
-			failure = fmt.Errorf("flow %q has subset_of %v, expected new", smaller.RootName, smaller.SubsetOf)
-		}
-		knownissues.ExpectFailure(t, failure)
+		requireNew(t, storeFlow(c, buildChain(2, slices.Concat(scheduler[:1], batch[:1000], scheduler[1:], added)...)))
 	})
 }

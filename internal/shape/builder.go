@@ -34,13 +34,15 @@ func (b *Builder) Reset() { b.spans, b.size, b.trimmed = b.spans[:0], 0, nil }
 // AddSpans adds the spans of data, a result of otlp.Merger, under rules.
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
 	b.rules = *rules
-	return b.describer.VisitSpans(data, rules, func(span *otlp.SpanDescription) {
-		b.size += shortenStrings(span, false)
-		b.spans = append(b.spans, *span)
-		if b.size > 2*maxSampleSize {
-			b.trimSpans()
-		}
-	})
+	return b.describer.VisitSpans(data, rules, b.addSpan)
+}
+
+func (b *Builder) addSpan(span *otlp.SpanDescription) {
+	b.size += shortenStrings(span, false)
+	b.spans = append(b.spans, *span)
+	if b.size > 2*maxSampleSize {
+		b.trimSpans()
+	}
 }
 
 // shortenStrings cuts the strings of span beyond what AppendEncoding reads, and returns its approximate size in bytes.

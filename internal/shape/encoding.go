@@ -21,7 +21,7 @@ const (
 	truncatedVersion = 3
 	// topLevelVersion is that of a shape with a topLevel, from model.FormatVersion6 on.
 	topLevelVersion = 4
-	// labelKeysVersion is that of a shape with labelKeys, from model.FormatVersion6 on.
+	// labelKeysVersion is that of a shape with a LabelKey.Variant, from model.FormatVersion6 on.
 	labelKeysVersion = 5
 	// maxEncodedSize is the size from which AppendEncoding adds no further node.
 	maxEncodedSize = 16 << 10
@@ -50,14 +50,14 @@ func (s *Shape) appendVersion(output []byte, maxVersion byte) []byte {
 	if isTruncated {
 		omitted = s.listOmittedServices(nodeCount)
 	}
-	var keys labelKeys
+	var variants []uint32
 	if maxVersion >= labelKeysVersion {
-		keys = s.computeLabelKeys(nodeCount)
+		variants = s.computeVariants(nodeCount)
 	}
 	switch {
-	case !keys.isZero():
+	case variants != nil:
 		header := s.top.appendEncoding(omitted.appendEncoding(s.appendHeader(nil, labelKeysVersion)))
-		return slices.Replace(output, start, headerEnd, keys.appendEncoding(header)...)
+		return slices.Replace(output, start, headerEnd, appendVariants(header, variants)...)
 	case maxVersion >= topLevelVersion && !s.top.isZero():
 		header := s.top.appendEncoding(omitted.appendEncoding(s.appendHeader(nil, topLevelVersion)))
 		return slices.Replace(output, start, headerEnd, header...)
@@ -166,7 +166,7 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 		result.top = d.readTopLevel()
 	}
 	if version >= labelKeysVersion {
-		result.keys = d.readLabelKeys()
+		result.variants = d.readVariants()
 	}
 	for len(d.unread) > 0 && !d.isMalformed {
 		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
@@ -178,7 +178,7 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 		}
 		result.Nodes = append(result.Nodes, node)
 	}
-	if d.isMalformed || result.HasVariants() && len(result.keys.variants) != len(result.Labels) {
+	if d.isMalformed || result.HasVariants() && len(result.variants) != len(result.Labels) {
 		return nil, errMalformed
 	}
 	return result, nil

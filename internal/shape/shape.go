@@ -33,8 +33,8 @@ type Shape struct {
 	// omitted counts only if the shape is truncated.
 	omitted omittedServices
 	top     topLevel
-	// keys is set only by Decoder.
-	keys labelKeys
+	// variants is nil, or has the LabelKey.Variant of each label. Only Decoder sets it.
+	variants []uint32
 }
 
 // Label is the part of a span that belongs to flow identity. Name is the result of the name rules.

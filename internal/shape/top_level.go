@@ -49,9 +49,6 @@ func (s *Shape) IsIgnoredOrphan(index int) bool {
 	return isFound
 }
 
-// CountIgnoredOrphans returns the number of indexes for which IsIgnoredOrphan is true, including omitted ones.
-func (s *Shape) CountIgnoredOrphans() int { return len(s.top.ignoredOrphans) }
-
 // describeTopLevel must directly follow linkVertices, when f.queue has the roots and the orphans.
 func (f *forest) describeTopLevel() topLevel {
 	top := topLevel{rootKind: classifySharedRoots(f.spans)}

@@ -84,8 +84,27 @@ func (r *reader) readCandidates(ctx context.Context, keys []registry.RecordKey) 
 			return nil, err
 		}
 		start := record.Representative.Start
-		mergesSiblings := r.State.Identity.GetRules(start).MaxSiblingCount > 0
-		candidates[index] = subset.NewCandidate(record.Key.Fingerprint, min(start, sealedTo-1), flow, mergesSiblings)
+		rules := r.State.Identity.GetRules(start)
+		labels, err := r.countKeys(ctx, record, flow, rules)
+		if err != nil {
+			return nil, err
+		}
+		candidates[index] = subset.NewCandidate(record.Key.Fingerprint, min(start, sealedTo-1), flow, labels, rules)
 	}
 	return candidates, nil
+}
+
+// countKeys reads the representative of record if flow, its shape, is truncated.
+func (r *reader) countKeys(
+	ctx context.Context, record *registry.Record, flow *shape.Shape, rules *model.IdentityRules,
+) ([]shape.KeyCount, error) {
+	if !flow.IsTruncated() {
+		return flow.CountKeys(), nil
+	}
+	var counter shape.KeyCounter
+	defer r.FreeMemory(getBuilderMemory(record))
+	if err := r.loadSpans(ctx, record, rules, counter.AddSpans); err != nil {
+		return nil, err
+	}
+	return counter.CountKeys(), nil
 }

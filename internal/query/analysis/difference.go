@@ -100,17 +100,25 @@ func getBuilderMemory(record *registry.Record) int {
 func (r *reader) loadBuilder(
 	ctx context.Context, record *registry.Record, rules *model.IdentityRules,
 ) (*shape.Builder, error) {
+	builder := new(shape.Builder)
+	return builder, r.loadSpans(ctx, record, rules, builder.AddSpans)
+}
+
+// loadSpans is loadBuilder for any receiver of the parts.
+func (r *reader) loadSpans(
+	ctx context.Context, record *registry.Record, rules *model.IdentityRules,
+	addSpans func(part []byte, rules *model.IdentityRules) error,
+) error {
 	if err := r.RetainMemory(ctx, getBuilderMemory(record)); err != nil {
-		return nil, err
+		return err
 	}
 	trace, err := r.ReadRepresentative(ctx, record)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	builder := new(shape.Builder)
-	return builder, trace.VisitParts(records.MaxPartSize, func(part []byte) error {
+	return trace.VisitParts(records.MaxPartSize, func(part []byte) error {
 		r.RecordProgress()
-		return builder.AddSpans(part, rules)
+		return addSpans(part, rules)
 	})
 }
 

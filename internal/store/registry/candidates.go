@@ -84,8 +84,7 @@ func (s *Snapshot) addBatch(
 		}
 	}
 	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
-		start := headers[index].Representative.Start
-		candidate := subset.NewCandidate(keys[index].Fingerprint, start, flow, identity.GetRules(start).MaxSiblingCount > 0)
+		candidate := s.buildCandidate(keys[index].Fingerprint, headers[index], flow, identity)
 		set.Candidates, set.tokenCount = append(set.Candidates, candidate), set.tokenCount+len(candidate.Tokens)
 		remainingCount--
 		return set.tokenCount < maxCandidateTokens
@@ -93,4 +92,18 @@ func (s *Snapshot) addBatch(
 	if remainingCount == 0 {
 		set.batches = append(set.batches, batch)
 	}
+}
+
+// buildCandidate reads the labels of flow from header's representative if flow is truncated.
+func (s *Snapshot) buildCandidate(
+	fingerprint model.Fingerprint, header *Header, flow *shape.Shape, identity model.IdentityHistory,
+) subset.Candidate {
+	start := header.Representative.Start
+	rules, labels := identity.GetRules(start), flow.CountKeys()
+	if flow.IsTruncated() {
+		var counter shape.KeyCounter
+		s.visitRepresentative(header, func(part []byte) error { return counter.AddSpans(part, rules) })
+		labels = counter.CountKeys()
+	}
+	return subset.NewCandidate(fingerprint, start, flow, labels, rules)
 }

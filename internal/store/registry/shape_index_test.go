@@ -60,7 +60,9 @@ func (f *fixture) startShapeIndex(budget int, disk vfs.FS) context.CancelFunc {
 func (f *fixture) requireContainers(start model.Time, flowCount int) {
 	var candidates []subset.Candidate
 	for flow := range flowCount {
-		candidates = append(candidates, subset.NewCandidate(model.Fingerprint{1}, start, buildShape(flow, 0), false))
+		root := buildShape(flow, 0)
+		candidate := subset.NewCandidate(model.Fingerprint{1}, start, root, root.CountKeys(), new(model.IdentityRules))
+		candidates = append(candidates, candidate)
 	}
 	matches, err := f.Client.FindContainers(f.t.Context(), 0, candidates)
 	require.NoError(f.t, err)

@@ -101,7 +101,8 @@ func generateInput(drawLabels func(*rand.Rand, int) []shape.Label, shardCount in
 			input.encodedShapes = append(input.encodedShapes, flow.AppendEncoding(nil))
 		}
 		if isCandidate {
-			input.candidates = append(input.candidates, NewCandidate(fingerprint, start, flow, false))
+			candidate := NewCandidate(fingerprint, start, flow, flow.CountKeys(), new(model.IdentityRules))
+			input.candidates = append(input.candidates, candidate)
 		}
 	}
 	return input

@@ -71,16 +71,15 @@ func (l CandidateList) MarshalBinary() ([]byte, error) {
 	const fixedWordCount = 7
 	wordCount := 0
 	for index := range l {
-		wordCount += fixedWordCount + len(l[index].Tokens) + len(l[index].omittedServices)
+		wordCount += fixedWordCount + len(l[index].Tokens)
 	}
 	data := make([]byte, 0, wordCount*wordSize)
 	for index := range l {
 		c := &l[index]
 		data = appendWords(append(data, c.Fingerprint[:]...), uint64(c.Start), uint64(c.root.band),
 			uint64(c.root.label)<<32|uint64(c.root.variant)<<16|uint64(c.root.kind),
-			uint64(c.variantCount)<<32|uint64(uint32(c.minSize)),
-			uint64(len(c.Tokens))<<32|uint64(len(c.omittedServices)))
-		data = appendWords(appendWords(data, c.Tokens...), c.omittedServices...)
+			uint64(c.variantCount)<<32|uint64(uint32(c.minSize)), uint64(len(c.Tokens)))
+		data = appendWords(data, c.Tokens...)
 	}
 	return data, nil
 }
@@ -90,12 +89,12 @@ func (l *CandidateList) UnmarshalBinary(data []byte) error {
 	r := newWordReader(data)
 	for *l = nil; len(r.words) > 0; {
 		c := Candidate{Fingerprint: r.readFingerprint(), Start: model.Time(r.readWord())}
-		band, rootWord, sizes, lengths := r.readWord(), r.readWord(), r.readWord(), r.readWord()
+		band, rootWord, sizes, tokenCount := r.readWord(), r.readWord(), r.readWord(), r.readWord()
 		c.root = root{
 			band: time.Duration(band), label: uint32(rootWord >> 32), variant: uint16(rootWord >> 16),
 			kind: shape.RootKind(rootWord),
 		}
-		c.minSize, c.Tokens, c.omittedServices = int32(sizes), r.readWords(lengths>>32), r.readWords(lengths&(1<<32-1))
+		c.minSize, c.Tokens = int32(sizes), r.readWords(tokenCount)
 		c.variantCount = min(int(sizes>>32), len(c.Tokens))
 		*l = append(*l, c)
 	}

@@ -29,9 +29,6 @@ var (
 // getOmissionToken returns the token of a truncated shape that omits spans of the service of token.
 func getOmissionToken(token uint64) uint64 { return model.MixBits(token&serviceMask + 1<<32) }
 
-// getPresenceToken returns the token of a truncated shape that has a label of the service of token.
-func getPresenceToken(token uint64) uint64 { return model.MixBits(token&serviceMask + 1<<33) }
-
 // root is what the rule compares of two shapes' roots.
 type root struct {
 	band time.Duration
@@ -86,7 +83,7 @@ type Container struct {
 // NewContainer returns false if flow has several roots. Those are several requests with one trace ID, and one such
 // trace can contain most flows.
 func NewContainer(fingerprint model.Fingerprint, lifetime model.TimeRange, flow *shape.Shape) (Container, bool) {
-	text, variants := listTokens(flow, func(int) bool { return true }, false)
+	text, variants := listTokens(flow)
 	container := Container{
 		header: header{
 			fingerprint: fingerprint, root: describeRoot(flow),
@@ -95,30 +92,22 @@ func NewContainer(fingerprint model.Fingerprint, lifetime model.TimeRange, flow 
 		lifetime: lifetime, tokens: append(append(text.tokens, variants.tokens...), universalToken),
 	}
 	if container.isTruncated {
-		container.tokens = append(container.tokens, listServiceTokens(flow)...)
+		container.tokens = append(container.tokens, listOmissionTokens(flow)...)
 	}
 	return container, container.root.kind != shape.SeveralRoots
 }
 
-// listServiceTokens returns the distinct omission and presence tokens of a truncated shape.
-func listServiceTokens(flow *shape.Shape) (tokens []uint64) {
-	isListed := map[uint64]bool{}
-	addToken := func(token uint64) {
-		if !isListed[token] {
-			isListed[token], tokens = true, append(tokens, token)
-		}
-	}
+// listOmissionTokens returns the distinct omission tokens of a truncated shape.
+func listOmissionTokens(flow *shape.Shape) (tokens []uint64) {
 	services, omitsAnyService := flow.ListOmittedServices()
 	if omitsAnyService {
-		addToken(anyOmissionToken)
+		tokens = append(tokens, anyOmissionToken)
 	}
 	for _, service := range services {
-		addToken(getOmissionToken(shape.HashService(service)))
+		tokens = append(tokens, getOmissionToken(shape.HashService(service)))
 	}
-	for _, label := range flow.Labels {
-		addToken(getPresenceToken(shape.HashService(label.Service)))
-	}
-	return tokens
+	slices.Sort(tokens)
+	return slices.Compact(tokens)
 }
 
 // CountTokens returns a measure of the memory and the time that adding c to an Index takes.
@@ -134,34 +123,29 @@ type Candidate struct {
 	// Tokens ends with the variantCount tokens of variants.
 	Tokens       []uint64
 	variantCount int
-	// omittedServices has the results of shape.HashService for a truncated shape.
-	omittedServices []uint64
 }
 
-// NewCandidate returns the candidate for a record that opened at start. mergesSiblings is true under
-// model.IdentityRules.MaxSiblingCount: merged siblings differ once some have lost spans, so a torn trace can then have
-// a label more often than its whole flow.
-func NewCandidate(fingerprint model.Fingerprint, start model.Time, flow *shape.Shape, mergesSiblings bool) Candidate {
-	candidate := Candidate{Fingerprint: fingerprint, Start: start, root: describeRoot(flow)}
-	text, variants := listTokens(flow, func(index int) bool { return !flow.IsIgnoredOrphan(index) }, mergesSiblings)
-	candidate.minSize = int32(len(text.tokens))
-	if !mergesSiblings {
-		candidate.minSize = int32(flow.SpanCount-flow.IgnoredCount-flow.CountIgnoredOrphans()) + 1
+// NewCandidate returns the candidate for a record that opened at start. labels has all labels of flow, also those that
+// a truncation omits.
+func NewCandidate(
+	fingerprint model.Fingerprint, start model.Time, flow *shape.Shape, labels []shape.KeyCount,
+	rules *model.IdentityRules,
+) Candidate {
+	// Merged siblings differ once some have lost spans, so a torn trace can have a label more often than its whole flow.
+	mergesSiblings := rules.MaxSiblingCount > 0
+	candidate := Candidate{Fingerprint: fingerprint, Start: start, root: describeRoot(flow), minSize: 1}
+	text, variants := newTokenSet(len(labels), mergesSiblings), newTokenSet(0, mergesSiblings)
+	for _, label := range labels {
+		addLabel(&text, &variants, label)
+		candidate.minSize += int32(label.Count)
 	}
-	for _, label := range flow.GetOmittedLabels() {
-		text.addOccurrences(label.Text, label.Count)
-		if label.Variant != 0 {
-			variants.addOccurrences(hashVariant(label.LabelKey), label.Count)
-		}
+	if mergesSiblings {
+		candidate.minSize = int32(len(text.tokens))
 	}
 	if len(text.tokens) == 0 {
 		text.tokens = append(text.tokens, universalToken)
 	}
 	candidate.Tokens, candidate.variantCount = slices.Concat(text.tokens, variants.tokens), len(variants.tokens)
-	services, _ := flow.ListOmittedServices()
-	for _, service := range services {
-		candidate.omittedServices = append(candidate.omittedServices, shape.HashService(service))
-	}
 	return candidate
 }
 

@@ -56,14 +56,8 @@ func hasLabels(candidate, container *record, mergesSiblings bool) bool {
 			available[label.Identity]--
 		}
 	}
-	partOmitted, _ := part.ListOmittedServices()
-	for _, service := range partOmitted {
-		if whole.IsTruncated() && !whole.MayHaveService(func(other string) bool { return other == service }) {
-			return false
-		}
-	}
 	if mergesSiblings {
-		return countDistinctTexts(part) <= countLabels(whole)
+		return countDistinctTexts(candidate.whole) <= countLabels(whole)
 	}
 	return size < countLabels(whole)
 }
@@ -73,7 +67,8 @@ func countDistinctTexts(flow *shape.Shape) int {
 	texts := map[string]bool{}
 	for index, node := range flow.Nodes {
 		if !flow.IsIgnoredOrphan(index) {
-			texts[fmt.Sprint(flow.Labels[node.Label])] = true
+			label := flow.Labels[node.Label]
+			texts[fmt.Sprint(label.Service, " ", label.Name, label.Tags)] = true
 		}
 	}
 	return len(texts)
@@ -217,7 +212,7 @@ func TestListsSurviveTheirEncodings(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	records := generateRecords(t, random, &model.IdentityRules{DurationThresholds: []time.Duration{2 * time.Second}})
 	for _, r := range records {
-		expected.Candidates = append(expected.Candidates, subset.NewCandidate(r.Fingerprint, r.start, r.stored, false))
+		expected.Candidates = append(expected.Candidates, r.buildCandidate(new(model.IdentityRules)))
 	}
 	matches, err := addRecords(subset.Index{}, 100, 0, records...).FindMatches(expected.Candidates, skipYield)
 	require.NoError(t, err)

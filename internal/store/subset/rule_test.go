@@ -141,8 +141,8 @@ func TestLabelsCompareByIdentityUnlessAShapeIsOlder(t *testing.T) {
 			}
 			require.Equal(t, test.isSubset, isSubset(whole, part))
 			olderWhole := &record{Shape: whole.Shape, stored: whole.older}
-			olderPart := &record{Shape: part.Shape, stored: part.older}
-			require.True(t, isSubset(whole, olderPart))
+			olderPart := &record{Shape: part.Shape, stored: part.older, labels: part.labels}
+			require.Equal(t, name != "omitted other name", isSubset(whole, olderPart))
 			require.Equal(t, name != "omitted other name", isSubset(olderWhole, part))
 		})
 	}
@@ -168,5 +168,16 @@ func TestShapeThatHasExpiredAndReturnedLosesItsOpeningTime(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isRetained, findMatch(t, expired, torn, rules).IsFound())
 		require.Equal(t, isRetained, !expired.IsMostlyExpired())
+	}
+}
+
+func TestFlowThatIsTooLargeForAForestIsComparedByAllOfItsLabels(t *testing.T) {
+	rules := &model.IdentityRules{MaxSiblingCount: 2}
+	name := strings.Repeat("x", 1000)
+	index := addRecords(subset.Index{}, 1, 0, buildRecord(t, buildFan("job commit "+name), rules))
+	for last, isSubset := range map[string]bool{"commit": true, "rollback": false} {
+		large := buildRecord(t, buildFan("job "+strings.Repeat(name+" ", 20_000)+last), rules)
+		require.True(t, large.stored.IsTruncated())
+		require.Equal(t, isSubset, findMatch(t, index, large, rules).IsFound(), last)
 	}
 }

@@ -93,14 +93,9 @@ func (s *chunkSearch) searchTruncated() {
 func (s *chunkSearch) isInTruncated(rank uint16) bool {
 	hasToken := func(token uint64) bool { return hasRank(s.getPostings(token), rank) }
 	lacksLabel := func(token uint64) bool { return !hasToken(token) && !hasToken(getOmissionToken(token)) }
-	lacksService := func(service uint64) bool {
-		return !hasToken(getPresenceToken(service)) && !hasToken(getOmissionToken(service))
-	}
 	tokens := s.candidate.Tokens
 	if !s.headers[rank].hasVariants {
 		tokens, _ = s.candidate.splitTokens()
 	}
-	return hasToken(anyOmissionToken) ||
-		!slices.ContainsFunc(tokens, lacksLabel) &&
-			!slices.ContainsFunc(s.candidate.omittedServices, lacksService)
+	return hasToken(anyOmissionToken) || !slices.ContainsFunc(tokens, lacksLabel)
 }

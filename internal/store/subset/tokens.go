@@ -21,6 +21,12 @@ type tokenSet struct {
 	mergesSiblings bool
 }
 
+func newTokenSet(capacity int, mergesSiblings bool) tokenSet {
+	return tokenSet{
+		tokens: make([]uint64, 0, capacity), next: make(map[uint64]uint64, capacity), mergesSiblings: mergesSiblings,
+	}
+}
+
 // addOccurrences adds count occurrences of the label whose first token is first. It appends only the token of the last,
 // because a container that has this one has the earlier ones.
 func (s *tokenSet) addOccurrences(first uint64, count int) {
@@ -37,27 +43,23 @@ func (s *tokenSet) addOccurrences(first uint64, count int) {
 	s.tokens, s.next[first] = append(s.tokens, token), mixToken(token, 0)
 }
 
-// listTokens returns the tokens of the nodes of flow for which isIncluded is true. Each node counts in text, and in
-// variants if its label has one. With mergesSiblings, each label counts once.
-func listTokens(flow *shape.Shape, isIncluded func(index int) bool, mergesSiblings bool) (text, variants tokenSet) {
-	text = tokenSet{
-		tokens: make([]uint64, 0, len(flow.Nodes)+1), next: make(map[uint64]uint64, len(flow.Labels)),
-		mergesSiblings: mergesSiblings,
+// addLabel counts label in text, and in variants if it has one.
+func addLabel(text, variants *tokenSet, label shape.KeyCount) {
+	text.addOccurrences(label.Text, label.Count)
+	if label.Variant != 0 {
+		variants.addOccurrences(hashVariant(label.LabelKey), label.Count)
 	}
-	variants = tokenSet{next: map[uint64]uint64{}, mergesSiblings: mergesSiblings}
+}
+
+// listTokens returns the tokens of every node of flow.
+func listTokens(flow *shape.Shape) (text, variants tokenSet) {
+	text, variants = newTokenSet(len(flow.Labels), false), newTokenSet(0, false)
 	keys := make([]shape.LabelKey, len(flow.Labels))
 	for index := range keys {
 		keys[index] = flow.GetLabelKey(index)
 	}
-	for index, node := range flow.Nodes {
-		if !isIncluded(index) {
-			continue
-		}
-		key := keys[node.Label]
-		text.addOccurrences(key.Text, 1)
-		if key.Variant != 0 {
-			variants.addOccurrences(hashVariant(key), 1)
-		}
+	for _, node := range flow.Nodes {
+		addLabel(&text, &variants, shape.KeyCount{LabelKey: keys[node.Label], Count: 1})
 	}
 	return text, variants
 }

@@ -42,7 +42,9 @@ type record struct {
 	stored *shape.Shape
 	// older is the shape as an earlier release stores it, and whole has all nodes and Label.Identity.
 	older, whole *shape.Shape
-	start        model.Time
+	// labels is the result of a shape.KeyCounter.
+	labels []shape.KeyCount
+	start  model.Time
 }
 
 func (r *record) isAnnounced() bool { return r.IsComplete || r.HasExternalParent }
@@ -92,7 +94,19 @@ func buildRecord(t testing.TB, spans []span, rules *model.IdentityRules) *record
 	result.older, err = new(shape.Decoder).Decode(builder.Encode(result.SpanCount, result.DurationBand))
 	require.NoError(t, err)
 	result.whole = builder.BuildWithIdentities(result.SpanCount)
+	var counter shape.KeyCounter
+	require.NoError(t, counter.AddSpans(data, rules))
+	result.labels = counter.CountKeys()
 	return result
+}
+
+// buildCandidate takes the labels from the source that the registry uses.
+func (r *record) buildCandidate(rules *model.IdentityRules) subset.Candidate {
+	labels := r.labels
+	if !r.stored.IsTruncated() {
+		labels = r.stored.CountKeys()
+	}
+	return subset.NewCandidate(r.Fingerprint, r.start, r.stored, labels, rules)
 }
 
 // generateSpans returns a tree with few distinct labels, in which some spans share an ID. The root has an external
@@ -163,10 +177,7 @@ func addRecords(index subset.Index, end model.Time, maxTokenCount int, records .
 }
 
 func findMatch(t *testing.T, index subset.Index, candidate *record, rules *model.IdentityRules) subset.Match {
-	candidates := []subset.Candidate{
-		subset.NewCandidate(candidate.Fingerprint, candidate.start, candidate.stored, rules.MaxSiblingCount > 0),
-	}
-	matches, err := index.FindMatches(candidates, skipYield)
+	matches, err := index.FindMatches([]subset.Candidate{candidate.buildCandidate(rules)}, skipYield)
 	require.NoError(t, err)
 	return matches[0]
 }
