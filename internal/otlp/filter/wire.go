@@ -1,0 +1,98 @@
+package filter
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Tags (field number<<3 | wire type) of the fields that filters read.
+const (
+	tagResourceSpans     = 1<<3 | 2
+	tagResource          = 1<<3 | 2
+	tagScopeSpans        = 2<<3 | 2
+	tagSpan              = 2<<3 | 2
+	tagResourceAttribute = 1<<3 | 2
+
+	tagName           = 5<<3 | 2
+	tagKind           = 6 << 3
+	tagStartTime      = 7<<3 | 1
+	tagEndTime        = 8<<3 | 1
+	tagSpanAttribute  = 9<<3 | 2
+	tagEvent          = 11<<3 | 2
+	tagStatus         = 15<<3 | 2
+	tagEventAttribute = 3<<3 | 2
+	tagStatusCode     = 3 << 3
+
+	tagKey   = 1<<3 | 2
+	tagValue = 2<<3 | 2
+
+	tagStringValue      = 1<<3 | 2
+	tagBoolValue        = 2 << 3
+	tagIntValue         = 3 << 3
+	tagDoubleValue      = 4<<3 | 1
+	tagArrayValue       = 5<<3 | 2
+	tagMapValue         = 6<<3 | 2
+	tagBytesValue       = 7<<3 | 2
+	tagStringIndexValue = 8 << 3
+	tagArrayElement     = 1<<3 | 2
+)
+
+// reader iterates over the fields of a message, up to its end or to a malformed field.
+type reader struct {
+	rest []byte
+	tag  uint64
+	// value excludes a length prefix.
+	value []byte
+}
+
+func (r *reader) readField() bool {
+	data := r.rest
+	if len(data) < 2 {
+		return false
+	}
+	if end := 2 + int(data[1]); data[0]&0x87 == byte(protowire.BytesType) && data[1] < 0x80 && end <= len(data) {
+		r.tag, r.value, r.rest = uint64(data[0]), data[2:end], data[end:]
+		return true
+	}
+	number, wireType, tagSize := protowire.ConsumeTag(data)
+	size := protowire.ConsumeFieldValue(number, wireType, data[max(tagSize, 0):])
+	if tagSize < 0 || size < 0 {
+		return false
+	}
+	r.tag, r.value, r.rest = protowire.EncodeTag(number, wireType), data[tagSize:tagSize+size], data[tagSize+size:]
+	if wireType == protowire.BytesType {
+		r.value, _ = protowire.ConsumeBytes(r.value)
+	}
+	return true
+}
+
+func (r *reader) findField(tag uint64) bool {
+	for r.readField() {
+		if r.tag == tag {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reader) getVarint() uint64 {
+	number, _ := binary.Uvarint(r.value)
+	return number
+}
+
+// splitAttribute returns the key and the AnyValue of a KeyValue. It allocates only if the value occurs several times.
+func splitAttribute(attribute []byte) (key, anyValue []byte) {
+	for fields := (reader{rest: attribute}); fields.readField(); {
+		switch {
+		case fields.tag == tagKey:
+			key = fields.value
+		case fields.tag == tagValue && anyValue == nil:
+			anyValue = slices.Clip(fields.value)
+		case fields.tag == tagValue:
+			anyValue = append(anyValue, fields.value...)
+		}
+	}
+	return key, anyValue
+}
