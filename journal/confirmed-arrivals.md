@@ -22,6 +22,9 @@ because it is a deliberate step, and the gap detector removes a jump of that siz
 | A gap detector with a limit of 100 ms | It needs several times as many timer events on an idle node, and still misses a suspension. |
 | The leader pings the voters before every version | A round trip in every epoch, and a held heartbeat could still carry a later jump. |
 
+The limit was first the whole 100 ms. Recorded histories then had arrivals 102 and 104 ms off, because the follower's own time may be 5 ms from the
+wall clocks and both readings are rounded. The limit is now what remains of the bound after those: 93 ms.
+
 **Cost.** About 35 bytes in each append's response, and one more reading of the clocks for each request. After a fault, the faulty node's requests fail until
 its time is within 100 ms again: one request after a suspension, and for 40 ms after a jump of 140 ms, since cluster time cannot decrease.
 

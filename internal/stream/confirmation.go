@@ -13,6 +13,10 @@ import (
 // and precedes their acknowledgement, so it bounds their arrival times from both sides. A block counts only on a stream
 // whose follower agrees. If none does, the writer's clock is the faulty one.
 
+// maxDisagreement leaves room within state.ClockTolerance for the follower's own error, and for the rounding of both
+// readings to milliseconds.
+const maxDisagreement = state.ClockTolerance - state.SkewTolerance - 2*time.Millisecond
+
 var errArrivalRefuted = errors.New("no follower's clock has confirmed the arrival time")
 
 // arrivalBounds has the writer's bounds for the cluster time during a group's arrivals.
@@ -34,8 +38,8 @@ func (b *arrivalBounds) addArrival(reading state.ClockReading, readAt time.Durat
 
 // isConfirmedBy reports whether response, which came at the monotonic time receivedAt, agrees with the arrivals.
 func (b arrivalBounds) isConfirmedBy(response *appendResponse, receivedAt time.Duration) bool {
-	isPostdated := b.lastEarliest.Sub(response.Latest) > state.ClockTolerance
-	isBackdated := response.Earliest.Sub(b.firstLatest)-(receivedAt-b.firstReadAt) > state.ClockTolerance
+	isPostdated := b.lastEarliest.Sub(response.Latest) > maxDisagreement
+	isBackdated := response.Earliest.Sub(b.firstLatest)-(receivedAt-b.firstReadAt) > maxDisagreement
 	return isFromVersion5(response) || !isPostdated && !isBackdated
 }
 

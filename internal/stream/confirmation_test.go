@@ -15,7 +15,7 @@ func sleepUntilMiddleOfEpoch() {
 }
 
 func TestRequestOfAWriterWithAWrongClockIsNeitherAcknowledgedNorKept(t *testing.T) {
-	for _, clockError := range []int64{-300, -110, 110, 300} {
+	for _, clockError := range []int64{-300, -110, -97, 97, 110, 300} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			sleepUntilMiddleOfEpoch()
 			c.writer.clockError.Store(clockError)

@@ -21,8 +21,6 @@ import (
 const (
 	// slewDivisor limits the correction toward the wall clocks to 1% of elapsed time.
 	slewDivisor = 100
-	// skewTolerance is the median skew below which cluster time is not corrected.
-	skewTolerance = 5 * time.Millisecond
 	// stepConfirmationTime is how long the median skew must exceed ClockStepThreshold, because a step cannot be undone.
 	stepConfirmationTime = 10 * time.Second
 	// maxSkewReportInterval is the longest time between two rounds of heartbeats that confirm one step.
@@ -178,7 +176,7 @@ func (c *Clock) ApplyLeaderReading(reading, uncertainty, receivedAt, slew time.D
 // must hold mutex.
 func (c *Clock) splitRoundTrip() (latency, rest time.Duration) {
 	// The threshold keeps requests on a local network from waiting for GetClockUncertainty.
-	if c.minRoundTrip < 2*skewTolerance {
+	if c.minRoundTrip < 2*state.SkewTolerance {
 		return 0, 0
 	}
 	if c.sampleCount >= latencySampleCount {
@@ -207,7 +205,7 @@ func (c *Clock) AdvanceTo(reading time.Duration) {
 // elapsed is the time since the previous correction. It returns the correction.
 func (c *Clock) CorrectSkew(skews []time.Duration, elapsed time.Duration) time.Duration {
 	correction := getMajorityCorrection(skews)
-	if correction.Abs() < skewTolerance {
+	if correction.Abs() < state.SkewTolerance {
 		return 0
 	}
 	c.mutex.Lock()

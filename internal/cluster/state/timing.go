@@ -12,6 +12,9 @@ const ClockStepThreshold = 10 * time.Second
 // ClockTolerance is the difference up to which two clocks agree.
 const ClockTolerance = 100 * time.Millisecond
 
+// SkewTolerance is the difference from the median wall clock below which cluster time is not corrected.
+const SkewTolerance = 5 * time.Millisecond
+
 // ClockReading is a node's cluster time with the bounds that the node knows for the leader's time at that moment.
 type ClockReading struct {
 	// Time is View.GetTime.
