@@ -1,8 +1,12 @@
 package loadgen
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
-// maxTraceSpans is the limit on the spans of a generated trace, so that a SpanSet can hold any subset of them.
+// maxTraceSpans limits the spans of a trace, with each loop counted once,
+// so that a SpanSet can hold any subset of them.
 const maxTraceSpans = 64
 
 // healthCheckShare is the fraction of traces that belong to flow 0, the health check.
@@ -17,7 +21,9 @@ type catalog struct {
 	zipfFlowCount int     // flows[1 : 1+zipfFlowCount] have Zipf popularity
 	zipfScale     float64 // ln(zipfFlowCount + 1)
 	meanSpanCount float64 // per trace
-	regression    *regression
+	// multiVisitShare is the fraction of traces with several visits.
+	multiVisitShare float64
+	regression      *regression
 
 	serviceIndexes map[string]int32
 	operations     map[operationSpec]*operation
@@ -37,12 +43,15 @@ type service struct {
 type flow struct {
 	spans  []flowSpan
 	visits []visit
+	loops  Loops
 }
 
 type flowSpan struct {
 	operation  *operation
-	parent     int     // index in flow.spans, noParent or absentParent
 	start, end float32 // fractions of the root's duration
+	parent     int8    // index in flow.spans, noParent or absentParent
+	// repeatCount is the number of further spans in its loop.
+	repeatCount uint8
 }
 
 const (
@@ -64,10 +73,11 @@ type visit struct {
 
 // call is a node of the tree from which a flow is built.
 type call struct {
-	service  string
-	entry    operationSpec
-	local    []operationSpec // children of entry in the same service
-	outgoing []*call         // each adds a client span to this service
+	service      string
+	entry        operationSpec
+	local        []operationSpec // children of entry in the same service
+	repeatCounts []uint8         // the flowSpan.repeatCount of the first elements of local
+	outgoing     []*call         // each adds a client span to this service
 }
 
 func newCatalog() *catalog {
@@ -75,8 +85,10 @@ func newCatalog() *catalog {
 }
 
 func (c *catalog) addFlow(root *call) {
-	var added flow
+	var spans [maxTraceSpans]flowSpan
+	added := flow{spans: spans[:0]}
 	c.addVisit(&added, root, noParent, 0, 1)
+	added.spans = slices.Clone(added.spans)
 	c.flows = append(c.flows, added)
 }
 
@@ -85,18 +97,22 @@ func (c *catalog) addVisit(target *flow, node *call, parent int, start, end floa
 	entryIndex := len(target.spans)
 	childCount := len(node.local) + len(node.outgoing)
 	target.visits = append(target.visits, visit{c.internService(node.service), uint8(entryIndex), uint8(1 + childCount)})
-	target.spans = append(target.spans, flowSpan{c.internOperation(node.entry), parent, start, end})
+	target.spans = append(target.spans, flowSpan{c.internOperation(node.entry), start, end, int8(parent), 0})
 	step := (end - start) / float32(max(1, childCount))
 	addChild := func(spec operationSpec) {
-		child := flowSpan{c.internOperation(spec), entryIndex, start + 0.07*step, start + 0.96*step}
+		child := flowSpan{c.internOperation(spec), start + 0.07*step, start + 0.96*step, int8(entryIndex), 0}
 		target.spans = append(target.spans, child)
 		start += step
 	}
 	for _, spec := range node.local {
 		addChild(spec)
 	}
+	for index, repeatCount := range node.repeatCounts {
+		target.spans[entryIndex+1+index].repeatCount = repeatCount
+		target.loops = append(target.loops, loop{uint8(entryIndex + 1 + index), repeatCount})
+	}
 	for _, callee := range node.outgoing {
-		addChild(operationSpec{kindRPCClient, callee.entry.name, callee.entry.isFailed})
+		addChild(callee.entry.getClientSpec())
 	}
 	for index, callee := range node.outgoing {
 		clientIndex := entryIndex + 1 + len(node.local) + index
@@ -119,10 +135,12 @@ func (c *catalog) internService(name string) int32 {
 }
 
 func (c *catalog) internOperation(spec operationSpec) *operation {
-	if c.operations[spec] == nil {
-		c.operations[spec] = newOperation(spec)
+	interned := c.operations[spec]
+	if interned == nil {
+		interned = newOperation(spec)
+		c.operations[spec] = interned
 	}
-	return c.operations[spec]
+	return interned
 }
 
 func (c *catalog) setZipfFlowCount(count int) {
@@ -162,9 +180,12 @@ func (c *catalog) selectFlow(fraction float64) int32 {
 func (c *catalog) computeShares() {
 	for flowIndex, flow := range c.flows {
 		share := c.getTraceShare(flowIndex)
-		c.meanSpanCount += share * float64(len(flow.spans))
+		c.meanSpanCount += share * float64(flow.countSpans())
+		if len(flow.visits) > 1 {
+			c.multiVisitShare += share
+		}
 		for _, visit := range flow.visits {
-			c.services[visit.service].spanShare += share * float64(visit.spanCount)
+			c.services[visit.service].spanShare += share * float64(flow.loops.CountSpans(visit.GetSpans()))
 		}
 	}
 	offset := 0.0

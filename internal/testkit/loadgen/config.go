@@ -21,6 +21,7 @@ import (
 // Values of Config.Profile.
 const (
 	ProfileFinchline = "finchline"
+	ProfileTarget    = "target"
 	ProfileLoops     = "loops"
 	ProfileDemo      = "demo"
 	ProfileCapture   = "capture"
@@ -40,13 +41,13 @@ type Config struct {
 	Duration  time.Duration `help:"Time during which new traces start. 0 means until interrupted."`
 	Seed      uint64        `help:"Seed of trace IDs and contents. Default: random."`
 
-	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,loops,demo,capture" default:"finchline"`
-	Flows    int    `help:"Recurring flows of finchline and loops; the first is the health check. Default: 40000."`
-	Services int    `help:"Services of finchline and loops. Default: 1400, fewer for few flows."`
+	Profile  string `help:"Traffic profile: ${enum}." enum:"finchline,target,loops,demo,capture" default:"finchline"`
+	Flows    int    `help:"Recurring flows; the first is the health check. Default: 40000; target: 400000."`
+	Services int    `help:"Services. Default: 1400; target: 20000; fewer for few flows."`
 
 	Captures []string `name:"capture" placeholder:"FILE" help:"OTLP files that the capture profile replays."`
 
-	Hosts        int           `help:"Hosts over all shards, one connection each. Default: 3 full batches/s per host."`
+	Hosts        int           `help:"Hosts of all shards. Default: 3 full batches/s per host; target: 40000."`
 	BatchSize    int           `help:"Spans in a full request. Default: 512."`
 	BatchTimeout time.Duration `help:"Age at which a partial batch is sent. Default: window/4, at most 5s."`
 	Protocol     string        `help:"OTLP transport: ${enum}." enum:"grpc,http,json" default:"grpc"`
@@ -58,10 +59,11 @@ type Config struct {
 	SubflowFraction   float64 `name:"subflows" help:"Fraction of finchline's flows that lack one step of another."`
 	StragglerFraction float64 `name:"stragglers" help:"Fraction of spans delayed by up to 0.7 windows."`
 	LateFraction      float64 `name:"late" help:"Fraction of spans delayed by at least one window."`
+	LongFraction      float64 `name:"long" help:"Fraction of traces that outlast the window. Negative: none."`
 	MaxLateDelay      float64 `name:"max-late-delay" help:"The longest delay of those spans, in windows (default: 1.5)."`
 	DuplicateFraction float64 `name:"duplicates" help:"Fraction of requests sent again after their acknowledgement."`
-	PairLinkFraction  float64 `name:"pair-links" help:"Fraction of traces in linked pairs."`
-	BatchLinkFraction float64 `name:"batch-links" help:"Fraction of traces in groups where one links to 128."`
+	PairLinkFraction  float64 `name:"pair-links" help:"Fraction of traces in linked pairs. Negative: none."`
+	BatchLinkFraction float64 `name:"batch-links" help:"The same for groups where one trace links to 128."`
 
 	Flood      []string      `placeholder:"KIND" help:"Send harmful spans of the service flood. See docs/load-testing.md."`
 	FloodRatio float64       `help:"Spans of the flood that a request has for each other span. Default: it has no others."`
@@ -115,6 +117,11 @@ const maxShardCount = 1 << (64 - traceIndexBits)
 
 func (c *Config) applyDefaults() {
 	c.Profile = cmp.Or(c.Profile, ProfileFinchline)
+	if c.Profile == ProfileTarget {
+		c.applyTargetDefaults()
+	}
+	c.PairLinkFraction, c.BatchLinkFraction = max(c.PairLinkFraction, 0), max(c.BatchLinkFraction, 0)
+	c.LongFraction = max(c.LongFraction, 0)
 	c.Flows = cmp.Or(c.Flows, 40_000)
 	c.Services = cmp.Or(c.Services, min(1400, 4+c.Flows/8))
 	c.Window = cmp.Or(c.Window, 30*time.Second)
@@ -157,6 +164,7 @@ func (c *Config) validateRanges() error {
 	checkRange("subflows", c.SubflowFraction, 0, 1)
 	checkRange("duplicates", c.DuplicateFraction, 0, 1)
 	checkRange("late", c.LateFraction, 0, 1)
+	checkRange("long", c.LongFraction, 0, 1)
 	checkRange("max-late-delay", c.getMaxLateDelay(), minLateDelay, 1000)
 	checkRange("stragglers + late", c.StragglerFraction+c.LateFraction, c.LateFraction, 1)
 	checkRange("pair-links", c.PairLinkFraction, 0, 1)

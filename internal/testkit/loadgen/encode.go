@@ -15,6 +15,7 @@ type encoder struct {
 	output   []byte
 	scopes   []byte // the ScopeSpans fields of the current ResourceSpans
 	spans    []byte // the span fields of the current ScopeSpans
+	suffix   []byte // of the current variableText
 	// rewritten is output in the layout of Config.Encoder.
 	rewritten []byte
 	writer    layoutWriter
@@ -25,7 +26,7 @@ type encoder struct {
 func (w *Workload) EncodeTrace(trace TraceNumber) []byte {
 	const typicalSpanBytes = 512 // with a share of the resources
 	flowIndex := w.GetFlow(trace)
-	size := len(w.catalog.flows[flowIndex].spans) * typicalSpanBytes
+	size := w.catalog.flows[flowIndex].countSpans() * typicalSpanBytes
 	e := encoder{workload: w, output: make([]byte, 0, size), spans: make([]byte, 0, size)}
 	for _, visit := range w.catalog.flows[flowIndex].visits {
 		e.appendFragment(Fragment{Trace: trace, Flow: flowIndex, visit: visit})
@@ -90,34 +91,37 @@ func (e *encoder) finishResource(resource *resourceTemplate, host int) {
 func (e *encoder) appendFragment(fragment Fragment) {
 	w, output := e.workload, e.spans
 	key, traceID := w.getTraceKey(fragment.Trace), w.GetTraceID(fragment.Trace)
-	spans := w.catalog.flows[fragment.Flow].spans
+	traceFlow := &w.catalog.flows[fragment.Flow]
 	startTime := uint64(w.config.StartTime.UnixNano() + int64(w.getStartOffset(fragment.Trace)))
-	duration := drawNanoseconds(key, len(spans))
+	duration := w.getTraceNanoseconds(key, traceFlow)
 	for index := int(fragment.firstSpan); index < int(fragment.firstSpan+fragment.spanCount); index++ {
-		span, spanID := &spans[index], deriveSpanID(key, index)
-		// Nearly every span has 128 to 16,383 bytes, so that its length is a varint of two bytes.
-		output = append(output, encodeTag(fieldChildren, protowire.BytesType), 0, 0)
-		spanOffset := len(output)
-		output = appendSpanContext(output, traceID, spanID)
-		if span.parent != noParent {
-			output = appendSpanID(output, fieldParentSpanID, deriveSpanID(key, span.parent))
-		}
-		if index == 0 {
-			output = w.appendRootFields(output, fragment.Trace, span.operation.name)
-		} else {
-			output = appendBytesField(output, fieldSpanName, span.operation.name)
-		}
+		span := &traceFlow.spans[index]
 		start, end := span.getOffsets(duration)
-		start, end = startTime+start, startTime+end
-		output = appendTimestamp(appendTimestamp(output, fieldStartTime, start), fieldEndTime, end)
-		output = span.operation.appendFields(output, key, spanID, start, end)
-		output = setLengthPrefix(output, spanOffset-2, spanOffset)
+		for iteration := range 1 + int(span.repeatCount) {
+			spanID := deriveSpanID(key, index+iteration*maxTraceSpans)
+			// Nearly every span has 128 to 16,383 bytes, so that its length is a varint of two bytes.
+			output = append(output, encodeTag(fieldChildren, protowire.BytesType), 0, 0)
+			spanOffset := len(output)
+			output = appendSpanContext(output, traceID, spanID)
+			if span.parent != noParent {
+				output = appendSpanID(output, fieldParentSpanID, deriveSpanID(key, int(span.parent)))
+			}
+			if index == 0 {
+				output = w.appendRootFields(output, fragment.Trace, span.operation.name)
+			} else {
+				output = appendBytesField(output, fieldSpanName, span.operation.name)
+			}
+			first, last := span.getIterationTimes(iteration, spanID, startTime+start, startTime+end)
+			output = appendTimestamp(appendTimestamp(output, fieldStartTime, first), fieldEndTime, last)
+			output = e.appendFields(output, span.operation, key, spanID, first, last)
+			output = setLengthPrefix(output, spanOffset-2, spanOffset)
+		}
 	}
 	e.spans = output
 }
 
-// appendFields appends o.fields for one span, with its events at equal distances between start and end.
-func (o *operation) appendFields(output []byte, traceKey randomKey, spanID, start, end uint64) []byte {
+// appendFields appends the fields of o for one span, with its events at equal distances between start and end.
+func (e *encoder) appendFields(output []byte, o *operation, traceKey randomKey, spanID, start, end uint64) []byte {
 	key, offset := randomKey(spanID), len(output)
 	if o.isKeyedByTrace {
 		key = traceKey
@@ -127,7 +131,11 @@ func (o *operation) appendFields(output []byte, traceKey randomKey, spanID, star
 		step := (max(start, end) - start) / uint64(len(o.eventTimeOffsets)+1)
 		binary.LittleEndian.PutUint64(output[offset+timeOffset:], start+uint64(index+1)*step)
 	}
-	return output
+	output = e.appendVariableTexts(output, fieldSpanAttributes, o.variableTexts, key)
+	if o.exception != nil {
+		output = e.appendException(output, o.exception, key, end)
+	}
+	return append(output, o.status...)
 }
 
 // appendRootFields appends the name and the links of the root span of trace.

@@ -15,6 +15,7 @@ const (
 	kindRPCClient
 	kindDatabase
 	kindInternal
+	kindHTTPClient
 )
 
 // operationSpec identifies an operation.
@@ -22,12 +23,27 @@ type operationSpec struct {
 	kind     operationKind
 	name     string
 	isFailed bool
+	// variant, unless 0, adds values of variable length, and selects the text of a database statement.
+	variant int32
+}
+
+// getClientSpec returns the operation that calls s.
+func (s operationSpec) getClientSpec() operationSpec {
+	if s.kind == kindHTTPServer && s.variant != 0 {
+		s.kind = kindHTTPClient
+	} else {
+		s.kind = kindRPCClient
+	}
+	return s
 }
 
 // operation holds the span fields that do not depend on the position of the span in its trace.
 type operation struct {
 	name   string
-	fields template // kind, attributes, events and status
+	fields template // kind, attributes and events
+	// variableTexts and exception are the attributes of variable length of the span, and of its last event.
+	variableTexts, exception []variableText
+	status                   []byte // the encoded field, unless fields has it
 	// eventTimeOffsets locates the timestamps of the events in fields.
 	eventTimeOffsets []int
 	// isKeyedByTrace makes the random digits of fields depend on the trace instead of the span.
@@ -49,8 +65,11 @@ func newOperation(spec operationSpec) *operation {
 		{keyEntityID, randomText{"txn_", 18}},
 		{keyThread, randomText{"io-worker-", 2}},
 	})
-	fields.data = appendBytesField(fields.data, fieldSpanStatus, status)
-	return &operation{name: spec.name, fields: fields}
+	result := &operation{name: spec.name, fields: fields, status: appendBytesField(nil, fieldSpanStatus, status)}
+	if spec.variant != 0 {
+		result.variableTexts, result.exception = describeVariableTexts(spec)
+	}
+	return result
 }
 
 // describeOperation returns the span kind and the five constant attributes of spec.
@@ -59,18 +78,18 @@ func describeOperation(spec operationSpec) (ptrace.SpanKind, []attribute) {
 	if spec.isFailed {
 		httpStatus, grpcStatus = 504, 4
 	}
+	spanKind := ptrace.SpanKindServer
+	if spec.kind == kindRPCClient || spec.kind == kindHTTPClient {
+		spanKind = ptrace.SpanKindClient
+	}
 	switch spec.kind {
-	case kindHTTPServer:
+	case kindHTTPServer, kindHTTPClient:
 		method, route, _ := strings.Cut(spec.name, " ")
-		return ptrace.SpanKindServer, []attribute{
+		return spanKind, []attribute{
 			{"http.method", method}, {"http.route", route}, {"http.response.status_code", httpStatus},
 			{"url.scheme", "https"}, {"server.port", 8443},
 		}
 	case kindRPCServer, kindRPCClient:
-		spanKind := ptrace.SpanKindServer
-		if spec.kind == kindRPCClient {
-			spanKind = ptrace.SpanKindClient
-		}
 		service, method, _ := strings.Cut(spec.name, "/")
 		return spanKind, []attribute{
 			{"rpc.system", "grpc"}, {"rpc.service", service}, {"rpc.method", method},

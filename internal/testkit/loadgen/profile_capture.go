@@ -140,7 +140,8 @@ func (b *captureBuilder) buildFlow(spans []capturedSpan) (result flow) {
 			}
 		}
 		result.spans = append(result.spans, flowSpan{
-			b.buildOperation(span.Span), parent, getFraction(span.StartTimeUnixNano), getFraction(span.EndTimeUnixNano),
+			operation: b.buildOperation(span.Span), parent: int8(parent),
+			start: getFraction(span.StartTimeUnixNano), end: getFraction(span.EndTimeUnixNano),
 		})
 	}
 	return result

@@ -29,5 +29,7 @@ const (
 	saltHost
 	saltDelayKind
 	saltDelay
-	saltSpanID
+	saltSpanID // The iterations of a loop use all higher indexes.
 )
+
+const saltLong = saltRegression + 1

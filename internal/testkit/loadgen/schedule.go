@@ -13,8 +13,8 @@ type Fragment struct {
 	visit
 }
 
-// GetSpans returns the spans of the fragment.
-func (f Fragment) GetSpans() SpanSet { return (1<<f.spanCount - 1) << f.firstSpan }
+// GetSpans returns the spans of the fragment or visit.
+func (v visit) GetSpans() SpanSet { return (1<<v.spanCount - 1) << v.firstSpan }
 
 // GetFlowSpans returns all spans of a trace whose fragments have the given Flow.
 func (w *Workload) GetFlowSpans(flow int32) SpanSet { return 1<<len(w.catalog.flows[flow].spans) - 1 }
@@ -111,9 +111,15 @@ func (s *scheduler) runTick() {
 func (s *scheduler) startTrace(trace TraceNumber) {
 	w := s.workload
 	key, flowIndex, linkDelay := w.getTraceKey(trace), w.GetFlow(trace), w.getLinkDelay(trace)
-	for _, visit := range w.catalog.flows[flowIndex].visits {
+	traceFlow := &w.catalog.flows[flowIndex]
+	longDuration := w.getLongDuration(key, traceFlow)
+	for _, visit := range traceFlow.visits {
+		delay := linkDelay + w.getVisitDelay(key, visit)
+		if longDuration > 0 {
+			delay += scaleDuration(longDuration, traceFlow.getEndFraction(visit))
+		}
 		fragment := Fragment{Trace: trace, Flow: flowIndex, visit: visit}
-		if dueTick := s.tick + int64((linkDelay+w.getVisitDelay(key, visit))/tickDuration); dueTick > s.tick {
+		if dueTick := s.tick + int64(delay/tickDuration); dueTick > s.tick {
 			s.delayed[dueTick] = append(s.delayed[dueTick], fragment)
 		} else {
 			s.addFragment(fragment)
@@ -121,10 +127,11 @@ func (s *scheduler) startTrace(trace TraceNumber) {
 	}
 }
 
-// addFragment adds a whole visit to its host's batch, and splits it where a batch becomes full.
+// addFragment adds a whole visit to its host's batch, and splits it where a batch becomes full. It never splits
+// a loop, so a batch exceeds its limit if it starts with a longer one.
 func (s *scheduler) addFragment(fragment Fragment) {
 	host := s.workload.selectHost(s.workload.getTraceKey(fragment.Trace), fragment.visit)
-	batch := &s.batches[host]
+	batch, loops := &s.batches[host], s.workload.GetLoops(fragment.Flow)
 	for fragment.spanCount > 0 {
 		if batch.spanCount == 0 {
 			batch.timeoutTick = s.tick + int64(s.workload.config.BatchTimeout/tickDuration)
@@ -132,11 +139,19 @@ func (s *scheduler) addFragment(fragment Fragment) {
 		}
 		part := fragment
 		part.spanCount = uint8(min(int(fragment.spanCount), batch.spanLimit-batch.spanCount))
+		for batch.spanCount+loops.CountSpans(part.GetSpans()) > batch.spanLimit {
+			part.spanCount--
+		}
+		if part.spanCount == 0 && batch.spanCount > 0 {
+			s.flushBatch(host)
+			continue
+		}
+		part.spanCount = max(part.spanCount, 1)
 		batch.fragments = append(batch.fragments, part)
-		batch.spanCount += int(part.spanCount)
+		batch.spanCount += loops.CountSpans(part.GetSpans())
 		fragment.firstSpan += part.spanCount
 		fragment.spanCount -= part.spanCount
-		if batch.spanCount == batch.spanLimit {
+		if batch.spanCount >= batch.spanLimit {
 			s.flushBatch(host)
 		}
 	}
@@ -150,4 +165,7 @@ func (s *scheduler) flushBatch(host int) {
 	})
 	s.nextSequence++
 	*batch = hostBatch{fragments: make([]Fragment, 0, len(batch.fragments)*9/8), spanLimit: s.workload.config.BatchSize}
+	if s.workload.config.Profile == ProfileTarget {
+		batch.spanLimit = 1 + int(float64(batch.spanLimit)*s.workload.key.deriveFraction(^uint64(s.nextSequence)))
+	}
 }

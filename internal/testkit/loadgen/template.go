@@ -32,6 +32,10 @@ const (
 	fieldSpanStatus     = 15
 	fieldStatusCode     = 3
 
+	fieldEventTime       = 1
+	fieldEventName       = 2
+	fieldEventAttributes = 3
+
 	fieldKey         = 1
 	fieldValue       = 2
 	fieldStringValue = 1
@@ -50,7 +54,10 @@ const (
 
 // IsVariableKey reports whether the value of the attribute key differs between traces of one flow.
 func IsVariableKey(key string) bool {
-	return slices.Contains([]string{keyRequestID, keyUserID, keyEntityID, keyThread, keyHostName, keyPodName}, key)
+	return slices.Contains([]string{
+		keyRequestID, keyUserID, keyEntityID, keyThread, keyHostName, keyPodName,
+		keyQueryText, keyURLPath, keyURLQuery, keyURLFull,
+	}, key)
 }
 
 // attribute is a key with a value of type string, int or randomText.

@@ -14,7 +14,8 @@ const traceIndexBits = 48
 
 func (n TraceNumber) getIndex() uint64 { return uint64(n) & (1<<traceIndexBits - 1) }
 
-// SpanSet is a set of spans of one trace. Bit i stands for the span with index i; the root has index 0.
+// SpanSet is a set of spans of one trace. Bit i stands for the span with index i, or all spans of its loop.
+// The root has index 0.
 type SpanSet uint64
 
 // Workload computes the traces and requests of one shard. It is immutable and safe for concurrent use.
@@ -42,6 +43,8 @@ func NewWorkload(config Config) (*Workload, error) {
 	switch config.Profile {
 	case ProfileFinchline:
 		w.catalog = buildFinchlineCatalog(&config, w.key)
+	case ProfileTarget:
+		w.catalog = buildTargetCatalog(&config, w.key)
 	case ProfileLoops:
 		w.catalog = buildLoopsCatalog(config.Flows, config.Services, w.key)
 	case ProfileDemo:
@@ -49,7 +52,7 @@ func NewWorkload(config Config) (*Workload, error) {
 	case ProfileCapture:
 		w.catalog, err = buildCaptureCatalog(config.Captures)
 	default:
-		err = fmt.Errorf("profile is %q, expected finchline, loops, demo or capture", config.Profile)
+		err = fmt.Errorf("profile is %q, expected finchline, target, loops, demo or capture", config.Profile)
 	}
 	w.layout, layoutError = newRequestLayout(config.Encoder)
 	w.flood, floodError = newFlood(&w.config, randomKey(config.Seed).deriveKey(1))
@@ -117,16 +120,19 @@ func (w *Workload) GetFlow(trace TraceNumber) int32 {
 	return flowIndex
 }
 
-// drawNanoseconds returns the duration of a trace with spanCount spans. It has a long tail: from 1 ms to 50 ms per
-// span, with a median of 2 ms.
-func drawNanoseconds(traceKey randomKey, spanCount int) float64 {
-	return float64(spanCount) * float64(time.Millisecond) / (1 - 0.98*traceKey.deriveFraction(saltDuration))
+// getTraceNanoseconds returns the duration of a trace. Unless it outlasts the window, it is from 1 ms to 50 ms per
+// span index, with a median of 2 ms.
+func (w *Workload) getTraceNanoseconds(traceKey randomKey, traceFlow *flow) float64 {
+	return float64(w.getLongDuration(traceKey, traceFlow)) +
+		float64(len(traceFlow.spans))*float64(time.Millisecond)/(1-0.98*traceKey.deriveFraction(saltDuration))
 }
 
-// GetSpanDuration returns the duration of the span of trace at index, or 0 if it ends before its start.
+// GetSpanDuration returns the duration of the first span of trace at index, or 0 if it ends before its start.
 func (w *Workload) GetSpanDuration(trace TraceNumber, index int) time.Duration {
-	spans := w.catalog.flows[w.GetFlow(trace)].spans
-	start, end := spans[index].getOffsets(drawNanoseconds(w.getTraceKey(trace), len(spans)))
+	key, traceFlow := w.getTraceKey(trace), &w.catalog.flows[w.GetFlow(trace)]
+	span := &traceFlow.spans[index]
+	start, end := span.getOffsets(w.getTraceNanoseconds(key, traceFlow))
+	start, end = span.getIterationTimes(0, deriveSpanID(key, index), start, end)
 	return time.Duration(max(start, end) - start)
 }
 
@@ -163,6 +169,9 @@ func (w *Workload) GetMaxOffset() time.Duration {
 	offset := config.Duration + config.BatchTimeout
 	if config.PairLinkFraction+config.BatchLinkFraction > 0 {
 		offset += w.getMaxLinkDelay()
+	}
+	if config.LongFraction > 0 {
+		offset += config.BatchTimeout + scaleDuration(config.Window, config.getMaxLateDelay())
 	}
 	if config.LateFraction > 0 {
 		offset += scaleDuration(config.Window, config.getMaxLateDelay())

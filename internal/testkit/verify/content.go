@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/testkit/loadgen"
@@ -87,20 +88,31 @@ func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (
 		return member{}, errors.New("this shard generates no such trace ID")
 	}
 	result, encoder, marshaler := member{trace: trace}, newSpanEncoder(), &ptrace.ProtoMarshaler{}
-	expected := slices.Collect(iterateSpans(regenerateTrace(workload, trace)))
+	expected := regenerateSpans(workload, trace)
+	indexes := make(map[pcommon.SpanID]int, len(expected))
+	for index, span := range expected {
+		indexes[span.SpanID()] = index
+	}
+	isStored := make([]bool, len(expected))
 	for _, span := range stored {
-		index := slices.IndexFunc(expected, func(other resolvedSpan) bool { return other.SpanID() == span.SpanID() })
-		if index < 0 {
+		index, isGenerated := indexes[span.SpanID()]
+		if !isGenerated {
 			return member{}, fmt.Errorf("span %s was never generated", span.SpanID())
 		}
 		if !equalsApartFromMasking(encoder.encodeSpan(span, marshaler), encoder.encodeSpan(expected[index], marshaler)) {
 			return member{}, fmt.Errorf("span %s is stored as %s, expected %s", span.SpanID(),
 				encoder.encodeSpan(span, &ptrace.JSONMarshaler{}), encoder.encodeSpan(expected[index], &ptrace.JSONMarshaler{}))
 		}
-		if result.spans&(1<<index) != 0 {
+		if isStored[index] {
 			return member{}, fmt.Errorf("span %s is stored twice", span.SpanID())
 		}
-		result.spans |= 1 << index
+		isStored[index] = true
+		result.spans |= expected[index].set
+	}
+	for index, span := range expected {
+		if !isStored[index] && result.spans&span.set != 0 {
+			return member{}, fmt.Errorf("span %s is missing, but another span of its request is stored", span.SpanID())
+		}
 	}
 	return result, nil
 }
@@ -115,7 +127,7 @@ func newSpanEncoder() spanEncoder {
 	traces := ptrace.NewTraces()
 	resource := traces.ResourceSpans().AppendEmpty()
 	scope := resource.ScopeSpans().AppendEmpty()
-	return spanEncoder{traces, resolvedSpan{scope.Spans().AppendEmpty(), resource, scope}}
+	return spanEncoder{traces, resolvedSpan{Span: scope.Spans().AppendEmpty(), resource: resource, scope: scope}}
 }
 
 // encodeSpan moves span into e.slot and back, which costs much less than a deep copy.

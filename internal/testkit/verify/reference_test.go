@@ -392,5 +392,5 @@ func appendSpan(traces ptrace.Traces, span resolvedSpan) resolvedSpan {
 	scope.SetSchemaUrl(span.scope.SchemaUrl())
 	copied := scope.Spans().AppendEmpty()
 	span.CopyTo(copied)
-	return resolvedSpan{copied, resource, scope}
+	return resolvedSpan{Span: copied, resource: resource, scope: scope}
 }

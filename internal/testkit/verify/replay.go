@@ -142,13 +142,13 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 		*pending = pendingTrace{fragment.Flow, r.workload.GetFlowSpans(fragment.Flow), pending.deliveries[:0]}
 		r.pending[fragment.Trace] = pending
 	}
-	errorSpans := r.getErrorSpans(fragment)
+	errorSpans, loops := r.getErrorSpans(fragment), r.workload.GetLoops(fragment.Flow)
 	for _, attempt := range attempts {
 		arrival := Range{attempt.EarliestMs, attempt.LatestMs}
 		if !attempt.IsAcknowledged {
 			arrival = arrival.addRange(Range{-clockToleranceMs, clockToleranceMs + r.config.MaxSaveDelay.Milliseconds()})
 		}
-		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, errorSpans, attempt.IsSpooled}
+		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, errorSpans, attempt.IsSpooled, loops}
 		added.errorSpans &= added.spans
 		if r.hasSpool && !attempt.IsAcknowledged {
 			pending.deliveries = r.appendSpooledDeliveries(pending.deliveries, fragment, added)
@@ -165,9 +165,9 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 func (r *replay) getErrorSpans(fragment loadgen.Fragment) loadgen.SpanSet {
 	errorSpans, isCached := r.errorSpans[fragment.Flow]
 	if !isCached {
-		for index, span := range slices.Collect(iterateSpans(regenerateTrace(r.workload, fragment.Trace))) {
+		for _, span := range regenerateSpans(r.workload, fragment.Trace) {
 			if span.Status().Code() == ptrace.StatusCodeError {
-				errorSpans |= 1 << index
+				errorSpans |= span.set
 			}
 		}
 		r.errorSpans[fragment.Flow] = errorSpans

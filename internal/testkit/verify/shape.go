@@ -60,21 +60,15 @@ func (v *verifier) getShape(trace loadgen.TraceNumber, key shapeKey) shape {
 	if cached, isCached := v.shapes.Load(key); isCached {
 		return cached.(shape)
 	}
-	var selected []resolvedSpan
-	all := slices.Collect(iterateSpans(regenerateTrace(v.workload, trace)))
-	for index, span := range all {
-		if key.spans&(1<<index) != 0 {
-			selected = append(selected, span)
-		}
-	}
-	spans := newForest(selected)
+	isOmitted := func(span resolvedSpan) bool { return key.spans&span.set == 0 }
+	spans := newForest(slices.DeleteFunc(regenerateSpans(v.workload, trace), isOmitted))
 	form, labels := spans.formatCanonicalForm(v.config.TagKeys, key.maxSiblingCount, key.threshold)
 	result := shape{
 		hash: xxh3.HashString(form), isComplete: spans.isComplete(), hasExternalParent: spans.hasExternalParent(),
 		labels: labels,
 	}
 	for _, span := range spans.listTimedSpans() {
-		result.timedSpans |= 1 << slices.Index(all, span)
+		result.timedSpans |= span.set
 	}
 	v.shapes.Store(key, result)
 	return result
@@ -88,11 +82,23 @@ func regenerateTrace(workload *loadgen.Workload, trace loadgen.TraceNumber) ptra
 	return traces
 }
 
+// regenerateSpans returns the spans of trace, with their sets.
+func regenerateSpans(workload *loadgen.Workload, trace loadgen.TraceNumber) []resolvedSpan {
+	indexes := workload.ListSpanIndexes(workload.GetFlow(trace))
+	spans := slices.AppendSeq(make([]resolvedSpan, 0, len(indexes)), iterateSpans(regenerateTrace(workload, trace)))
+	for position, index := range indexes {
+		spans[position].set = 1 << index
+	}
+	return spans
+}
+
 // resolvedSpan is a span with the messages that contain it.
 type resolvedSpan struct {
 	ptrace.Span
 	resource ptrace.ResourceSpans
 	scope    ptrace.ScopeSpans
+	// set is empty unless the span is regenerated. The spans of a loop have the same set.
+	set loadgen.SpanSet
 }
 
 func iterateSpans(traces ptrace.Traces) iter.Seq[resolvedSpan] {
@@ -100,7 +106,7 @@ func iterateSpans(traces ptrace.Traces) iter.Seq[resolvedSpan] {
 		for _, resource := range traces.ResourceSpans().All() {
 			for _, scope := range resource.ScopeSpans().All() {
 				for _, span := range scope.Spans().All() {
-					if !yield(resolvedSpan{span, resource, scope}) {
+					if !yield(resolvedSpan{Span: span, resource: resource, scope: scope}) {
 						return
 					}
 				}
@@ -110,15 +116,24 @@ func iterateSpans(traces ptrace.Traces) iter.Seq[resolvedSpan] {
 }
 
 // forest is the spans of one trace. Like all generated spans, they must have distinct IDs and no parent cycle.
-type forest struct{ spans, roots, orphans []resolvedSpan }
+type forest struct {
+	roots, orphans []resolvedSpan
+	children       map[pcommon.SpanID][]resolvedSpan // has a key for every span
+}
 
 func newForest(spans []resolvedSpan) *forest {
-	f := &forest{spans: spans}
+	f := &forest{children: make(map[pcommon.SpanID][]resolvedSpan, len(spans))}
 	for _, span := range spans {
-		isParent := func(other resolvedSpan) bool { return other.SpanID() == span.ParentSpanID() }
-		if span.ParentSpanID().IsEmpty() {
+		f.children[span.SpanID()] = nil
+	}
+	for _, span := range spans {
+		siblings, hasParent := f.children[span.ParentSpanID()]
+		switch {
+		case span.ParentSpanID().IsEmpty():
 			f.roots = append(f.roots, span)
-		} else if !slices.ContainsFunc(spans, isParent) {
+		case hasParent:
+			f.children[span.ParentSpanID()] = append(siblings, span)
+		default:
 			f.orphans = append(f.orphans, span)
 		}
 	}
@@ -150,11 +165,8 @@ func (f *forest) formatCanonicalForm(
 		var forms []string
 		counts := map[string]int{}
 		for _, top := range tops {
-			children := slices.DeleteFunc(slices.Clone(f.spans), func(span resolvedSpan) bool {
-				return span.ParentSpanID() != top.SpanID()
-			})
 			label := formatLabel(top, tagKeys)
-			childForm, childLabels := formatTrees(children, maxSiblingCount)
+			childForm, childLabels := formatTrees(f.children[top.SpanID()], maxSiblingCount)
 			form := label + childForm
 			if counts[form]++; maxEqualCount == 0 || counts[form] <= maxEqualCount {
 				forms, labels = append(forms, form), append(append(labels, xxh3.HashString(label)), childLabels...)

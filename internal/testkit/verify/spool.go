@@ -27,12 +27,12 @@ func (r *replay) getServiceSpans(fragment loadgen.Fragment) []loadgen.SpanSet {
 		return sets
 	}
 	var services []string
-	for index, span := range slices.Collect(iterateSpans(regenerateTrace(r.workload, fragment.Trace))) {
+	for _, span := range regenerateSpans(r.workload, fragment.Trace) {
 		name, _ := span.resource.Resource().Attributes().Get("service.name")
 		if !slices.Contains(services, name.Str()) {
 			services, sets = append(services, name.Str()), append(sets, 0)
 		}
-		sets[slices.Index(services, name.Str())] |= 1 << index
+		sets[slices.Index(services, name.Str())] |= span.set
 	}
 	r.serviceSpans[fragment.Flow] = sets
 	return sets

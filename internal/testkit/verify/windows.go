@@ -3,7 +3,6 @@ package verify
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 
 	"flowdedup/internal/testkit/loadgen"
@@ -39,9 +38,10 @@ type delivery struct {
 	errorSpans loadgen.SpanSet
 	// isSpooled is true for a delivery without an arrival time that must be saved nevertheless.
 	isSpooled bool
+	loops     loadgen.Loops
 }
 
-func countSpans(spans loadgen.SpanSet) int64 { return int64(bits.OnesCount64(uint64(spans))) }
+func (d delivery) countSpans(spans loadgen.SpanSet) int64 { return int64(d.loops.CountSpans(spans)) }
 
 // window is a set of in-window spans, and the opening times, all in one bucket, that can produce it.
 type window struct {
@@ -90,8 +90,8 @@ func (t timing) computeExactOutcome(deliveries []delivery, windows []window) out
 		if last := &windows[len(windows)-1]; arrival < last.opening.Min+t.window {
 			last.spans |= current.spans
 		} else {
-			lateSpans += countSpans(current.spans)
-			lateErrors += countSpans(current.errorSpans)
+			lateSpans += current.countSpans(current.spans)
+			lateErrors += current.countSpans(current.errorSpans)
 		}
 	}
 	count := int64(len(windows))
@@ -121,14 +121,14 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 	result.windowCount.Max = min(maxWindowCount, t.getMaxWindowCount(Range{earliest, latest}))
 	for _, current := range deliveries {
 		if current.arrival.Max >= earliest+t.window {
-			result.lateSpans.Max += countSpans(current.spans)
-			result.lateErrors.Max += countSpans(current.errorSpans)
+			result.lateSpans.Max += current.countSpans(current.spans)
+			result.lateErrors.Max += current.countSpans(current.errorSpans)
 		}
 		if current.isAcknowledged && !slices.ContainsFunc(windows, func(w window) bool {
 			return Range{w.opening.Min, w.opening.Max + t.window - 1}.containsValue(current.arrival.Min)
 		}) {
-			result.lateSpans.Min += countSpans(current.spans)
-			result.lateErrors.Min += countSpans(current.errorSpans)
+			result.lateSpans.Min += current.countSpans(current.spans)
+			result.lateErrors.Min += current.countSpans(current.errorSpans)
 		}
 	}
 	if len(acknowledged) > 0 {
