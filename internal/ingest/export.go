@@ -69,12 +69,13 @@ type export struct {
 	startedAt, receivedAt time.Time
 	// clockUncertainty is CommitTracker.GetClockUncertainty at receivedAt. If it is positive, submitRequest sleeps.
 	clockUncertainty time.Duration
-	// submitRequest sets scanResult, and either waitForCommit or submitError.
-	scanResult    otlp.ScanResult
-	spanCount     int
-	payloadSize   int
-	waitForCommit stream.CommitWaiter
-	submitError   error
+	// submitRequest sets scanResult, and either commit and arrival or submitError.
+	scanResult  otlp.ScanResult
+	spanCount   int
+	payloadSize int
+	commit      stream.Commit
+	arrival     model.Time
+	submitError error
 }
 
 func (r *Receiver) authorizeRequest(header grpcserver.Header) error {
@@ -280,7 +281,8 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 			return errAbandoned
 		}
 		batch.ArrivalDeadline = e.arrivalDeadline
-		if e.waitForCommit, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch); err == nil {
+		e.commit, e.arrival, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch)
+		if err == nil {
 			return nil
 		} else if !errors.Is(err, stream.ErrStaleRules) {
 			break
@@ -289,13 +291,13 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 	return &requestError{refused, err}
 }
 
-// trackCommit returns the result of waitForCommit.
+// trackCommit returns the result of commit.
 func (e *export) trackCommit() (arrival model.Time, err error) {
 	if tracker := e.receiver.config.CommitTracker; tracker != nil {
 		start := tracker.BeginCommitWait()
 		defer func() { tracker.EndCommitWait(start, err == nil) }()
 	}
-	return e.waitForCommit(e.receiver.appendContext)
+	return e.arrival, e.commit.WaitForCommit(e.receiver.appendContext)
 }
 
 // waitForResult follows submitRequest.

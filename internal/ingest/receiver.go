@@ -45,8 +45,8 @@ const shutdownResponseTimeout = time.Second
 // Appender saves requests. *stream.Service implements it.
 type Appender interface {
 	// StartAppend does not block, and does not refer to its arguments after it returns. If it fails, or if the
-	// waiter returns stream.ErrRefused, the request is not saved. The waiter has its own timeout.
-	StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.CommitWaiter, error)
+	// Commit returns stream.ErrRefused, the request is not saved. The Commit has its own timeout.
+	StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.Commit, model.Time, error)
 	GetDictionary(rules model.EpochRules) *otlp.Dictionary
 	// GetRules returns the rules for a scan that starts now.
 	GetRules() model.EpochRules

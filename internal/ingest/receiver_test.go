@@ -68,21 +68,23 @@ func (f *fixture) GetDictionary(rules model.EpochRules) *otlp.Dictionary {
 	return f.dictionaries.GetDictionary(rules)
 }
 
-func (f *fixture) StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.CommitWaiter, error) {
+func (f *fixture) StartAppend(payload otlp.Payload, batch *summary.Batch) (stream.Commit, model.Time, error) {
 	if f.ruleChangeCount.Add(-1) >= 0 {
 		f.rulesFrom.Add(1000)
-		return nil, stream.ErrStaleRules
+		return nil, 0, stream.ErrStaleRules
 	}
 	call := appendCall{payload.Compression, bytes.Clone(payload.Data), batch.RulesVersion, make(chan error, 1)}
 	f.calls <- call
-	return func(ctx context.Context) (model.Time, error) {
-		select {
-		case err := <-call.result:
-			return testArrival, err
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-	}, nil
+	return &call, testArrival, nil
+}
+
+func (c *appendCall) WaitForCommit(ctx context.Context) error {
+	select {
+	case err := <-c.result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // startBatcher returns a batcher that defers reads, and runs until the later cleanups of t have ended.

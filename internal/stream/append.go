@@ -71,6 +71,8 @@ type appendQueue struct {
 	// nonEmpty is signalled while the queue has a group, and hasFullGroup while it has several.
 	nonEmpty, hasFullGroup chan struct{}
 	size                   atomic.Int64
+	// oldest is the first of groups, or nil. Admission reads it without mutex, which is held while requests are copied.
+	oldest atomic.Pointer[commitGroup]
 
 	mutex    sync.Mutex
 	groups   []*commitGroup
@@ -87,34 +89,41 @@ func newAppendQueue() *appendQueue {
 	return &appendQueue{nonEmpty: make(chan struct{}, 1), hasFullGroup: make(chan struct{}, 1)}
 }
 
-// CommitWaiter returns a request's arrival time once two nodes have synced it. After an error other than
-// ErrRefused, the request may have been saved.
-type CommitWaiter func(ctx context.Context) (model.Time, error)
-
-// StartAppend queues a copy of a request and its summaries for the next commit. It does not block. Its errors are
-// ErrRefused and ErrStaleRules.
-func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (CommitWaiter, error) {
-	if batch.SpanCount == 0 {
-		return func(context.Context) (model.Time, error) { return s.config.Catalog.GetTime(), nil }, nil
-	}
-	if err := s.checkWritable(); err != nil {
-		return nil, err
-	}
-	group, arrival, err := s.queue.addRecord(s.config.Catalog, s.config.Host.Clock, payload, batch)
-	if err != nil {
-		return nil, err
-	}
-	return func(ctx context.Context) (model.Time, error) { return arrival, group.waitForCommit(ctx) }, nil
+// Commit is the outcome of a block. The requests of one block have equal Commits, so one goroutine can wait for all.
+type Commit interface {
+	// WaitForCommit returns nil once two nodes have synced the block. After an error other than ErrRefused, its
+	// requests may have been saved.
+	WaitForCommit(ctx context.Context) error
 }
 
-func (s *Service) checkWritable() error {
-	if status := s.GetStatus(); status.IsDiskFailed ||
-		!status.IsWritable && status.WriteLatency > state.SlowDiskLatency {
-		return errDiskFailed
-	} else if !status.IsWritable {
-		return errNoFollower
+// emptyCommit is the Commit of a request without spans.
+type emptyCommit struct{}
+
+func (emptyCommit) WaitForCommit(context.Context) error { return nil }
+
+// StartAppend queues a copy of a request and its summaries for the next commit, and returns that with the request's
+// arrival time. It does not block. Its errors are ErrRefused and ErrStaleRules.
+func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (Commit, model.Time, error) {
+	if batch.SpanCount == 0 {
+		return emptyCommit{}, s.config.Catalog.GetTime(), nil
 	}
-	return nil
+	if err := s.checkWritable(); err != nil {
+		return nil, 0, err
+	}
+	return s.queue.addRecord(s.config.Catalog, s.config.Host.Clock, payload, batch)
+}
+
+// checkWritable runs for each request, and so omits the rest of GetStatus.
+func (s *Service) checkWritable() error {
+	switch health := s.store.GetHealth(); {
+	case health.IsFailed():
+		return errDiskFailed
+	case s.outputs.hasUsableStream():
+		return nil
+	case health.WriteLatency > state.SlowDiskLatency:
+		return errDiskFailed
+	}
+	return errNoFollower
 }
 
 // GetQueueDelay returns the time that a request waits for the start of its scan and of its commit. The queue of a
@@ -130,7 +139,8 @@ func (s *Service) GetQueueDelay() time.Duration {
 // IsQueueFull reports whether the append queue has room only for the requests that are already admitted.
 func (s *Service) IsQueueFull() bool { return s.queue.getSize() > fullQueueSize }
 
-func (g *commitGroup) waitForCommit(ctx context.Context) error {
+// WaitForCommit implements Commit.
+func (g *commitGroup) WaitForCommit(ctx context.Context) error {
 	select {
 	case <-g.outcome.Done():
 	case <-ctx.Done():
@@ -144,7 +154,7 @@ func (g *commitGroup) waitForCommit(ctx context.Context) error {
 
 func (q *appendQueue) addRecord(
 	catalog state.StreamCatalog, clock host.Clock, payload otlp.Payload, batch *summary.Batch,
-) (*commitGroup, model.Time, error) {
+) (Commit, model.Time, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	readAt := clock.GetMonotonicTime()
@@ -210,6 +220,11 @@ func (q *appendQueue) getOpenGroup(state *state.State, rules model.EpochRules, s
 }
 
 func (q *appendQueue) updateSignals() {
+	if len(q.groups) == 0 {
+		q.oldest.Store(nil)
+	} else {
+		q.oldest.Store(q.groups[0])
+	}
 	for threshold, signal := range []chan struct{}{q.nonEmpty, q.hasFullGroup} {
 		select {
 		case <-signal:
@@ -223,12 +238,10 @@ func (q *appendQueue) updateSignals() {
 
 // getDelay returns the time for which the oldest request has waited.
 func (q *appendQueue) getDelay() time.Duration {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.groups) == 0 {
-		return 0
+	if oldest := q.oldest.Load(); oldest != nil {
+		return time.Since(oldest.createdAt)
 	}
-	return time.Since(q.groups[0].createdAt)
+	return 0
 }
 
 // takeGroup removes the oldest group, if there is one. No queued or future request, including that
@@ -257,4 +270,5 @@ func (q *appendQueue) close() {
 		group.finish(errQueueClosed)
 	}
 	q.groups, q.isClosed = nil, true
+	q.updateSignals()
 }

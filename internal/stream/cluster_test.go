@@ -156,11 +156,11 @@ func encodeRequest(t *testing.T, id model.TraceID) []byte {
 }
 
 func (c *testCluster) appendPayload(payload otlp.Payload, batch *summary.Batch) (model.Time, error) {
-	waitForCommit, err := c.writer.service.StartAppend(payload, batch)
+	commit, arrival, err := c.writer.service.StartAppend(payload, batch)
 	if err != nil {
 		return 0, err
 	}
-	return waitForCommit(c.t.Context())
+	return arrival, commit.WaitForCommit(c.t.Context())
 }
 
 func (c *testCluster) appendRequest() error {

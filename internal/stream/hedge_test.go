@@ -78,26 +78,25 @@ func TestSlowWriterKeepsItsStreams(t *testing.T) {
 
 // startConsecutiveCommits commits a request of trace 1, and returns while the next block, which has a request of
 // secondID with the same arrival, waits for a slow follower.
-func (c *testCluster) startConsecutiveCommits(secondID model.TraceID) stream.CommitWaiter {
+func (c *testCluster) startConsecutiveCommits(secondID model.TraceID) stream.Commit {
 	c.writer.delaySyncs(5 * time.Millisecond)
 	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
-	var waiters []stream.CommitWaiter
+	var commits []stream.Commit
 	for _, id := range []model.TraceID{{1}, secondID} {
 		var batch summary.Batch
 		request := encodeRequest(c.t, id)
 		_, err := new(otlp.Scanner).Scan(request, c.writer.service.GetRules(), &batch)
 		require.NoError(c.t, err)
-		waitForCommit, err := c.writer.service.StartAppend(otlp.Payload{Data: request}, &batch)
+		commit, _, err := c.writer.service.StartAppend(otlp.Payload{Data: request}, &batch)
 		require.NoError(c.t, err)
-		waiters = append(waiters, waitForCommit)
+		commits = append(commits, commit)
 		synctest.Wait()
 	}
 	time.Sleep(4 * time.Millisecond)
 	c.follower.delaySyncs(300 * time.Millisecond)
-	_, err := waiters[0](c.t.Context())
-	require.NoError(c.t, err)
+	require.NoError(c.t, commits[0].WaitForCommit(c.t.Context()))
 	require.True(c.t, c.writer.service.GetStatus().HasStandby, "the first block was hedged")
-	return waiters[1]
+	return commits[1]
 }
 
 func (c *testCluster) setFormatVersion(version model.FormatVersion) {
@@ -108,7 +107,7 @@ func TestEqualRequestsOfOneArrivalAreCommittedOnOneStreamAtFormatVersion5(t *tes
 	for secondID, isHedgeExpected := range map[model.TraceID]bool{{1}: false, {2}: true} {
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			c.setFormatVersion(model.FormatVersion5)
-			_, err := c.startConsecutiveCommits(secondID)(t.Context())
+			err := c.startConsecutiveCommits(secondID).WaitForCommit(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, isHedgeExpected, !c.writer.service.GetStatus().HasStandby)
 		})
@@ -118,10 +117,10 @@ func TestEqualRequestsOfOneArrivalAreCommittedOnOneStreamAtFormatVersion5(t *tes
 func TestEqualRequestOfOneArrivalFailsWithItsStreamAtFormatVersion5(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.setFormatVersion(model.FormatVersion5)
-		waitForCommit := c.startConsecutiveCommits(model.TraceID{1})
+		commit := c.startConsecutiveCommits(model.TraceID{1})
 		crashNodes(c.follower)
 		startTime := time.Now()
-		_, err := waitForCommit(t.Context())
+		err := commit.WaitForCommit(t.Context())
 		require.Less(t, time.Since(startTime), time.Second)
 		require.ErrorContains(t, err, "equal spans")
 		require.NoError(t, c.appendRequest())
@@ -130,9 +129,9 @@ func TestEqualRequestOfOneArrivalFailsWithItsStreamAtFormatVersion5(t *testing.T
 
 func TestEqualRequestOfOneArrivalSurvivesItsFollower(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		waitForCommit := c.startConsecutiveCommits(model.TraceID{1})
+		commit := c.startConsecutiveCommits(model.TraceID{1})
 		crashNodes(c.follower)
-		_, err := waitForCommit(t.Context())
+		err := commit.WaitForCommit(t.Context())
 		require.NoError(t, err)
 	})
 }

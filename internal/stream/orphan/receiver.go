@@ -49,9 +49,9 @@ func (r Receiver) appendRequest(ctx context.Context, request []byte) error {
 	if err := new(otlp.Scanner).ScanLogged(request, r.Streams.GetRules(), &batch); err != nil {
 		return err
 	}
-	waitForCommit, err := r.Streams.StartAppend(otlp.Payload{Data: request}, &batch)
+	commit, _, err := r.Streams.StartAppend(otlp.Payload{Data: request}, &batch)
 	if err == nil {
-		_, err = waitForCommit(ctx)
+		err = commit.WaitForCommit(ctx)
 	}
 	return err
 }
