@@ -21,7 +21,8 @@ type genCommand struct {
 	Load        loadgen.Config          `embed:"" group:"Load"`
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
 
-	Agents bool `group:"Load" help:"Give each host its own agent, in this process."`
+	Agents     bool     `group:"Load" help:"Give each host its own agent, in this process."`
+	AgentZones []string `group:"Load" placeholder:"ZONE" help:"With --agents: the zones in which the hosts take turns."`
 
 	Verify bool          `group:"Verification" help:"Check P1 to P5 and the counts. Exit non-zero on a violation."`
 	Checks verify.Config `group:"Verification" embed:""`
@@ -103,7 +104,8 @@ func (c *genCommand) resolveOptions(ctx context.Context) error {
 		return err
 	}
 	if c.Agents {
-		if err := agentfleet.Configure(&c.Load, &c.Credentials.ClientFlags); err != nil {
+		fleet := agentfleet.Fleet{Zones: c.AgentZones}
+		if err := fleet.Configure(&c.Load, &c.Credentials.ClientFlags); err != nil {
 			return err
 		}
 	}

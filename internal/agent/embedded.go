@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/otlp/summary"
 )
@@ -19,6 +20,9 @@ func (e Embedded) Run(ctx context.Context) { e.agent.pool.Run(ctx) }
 
 // CheckReadiness returns nil while a connected node accepts spans.
 func (e Embedded) CheckReadiness() error { return e.agent.pool.CheckReadiness() }
+
+// GetStatus describes the agent's connections.
+func (e Embedded) GetStatus() upstream.Status { return e.agent.pool.GetStatus() }
 
 // Export handles an uncompressed request of a client that waits until ctx ends. It has the errors of ForwardRequest.
 func (e Embedded) Export(ctx context.Context, data []byte) (ingest.Acknowledgement, error) {

@@ -64,7 +64,7 @@ func (r *Receiver) newHandler() grpcserver.Handler {
 }
 
 func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, error) {
-	if header.Method == agentapi.TopologyMethod && r.config.GetTopology != nil {
+	if header.Method == agentapi.TopologyMethod && r.config.Directory != nil {
 		return r.startTopologyCall(header)
 	}
 	isFrame := header.Method == agentapi.FrameMethod && r.getQuota != nil
@@ -119,7 +119,7 @@ func (c *grpcCall) Finish() (grpcserver.Response, error) {
 	if c.frame.receipt != nil {
 		message = append(protowire.AppendBytes(nil, c.frame.receipt), message...)
 	}
-	return grpcserver.Response{Metadata: result.listHeaders(), Message: message}, c.convertError(err)
+	return grpcserver.Response{Metadata: c.addLeaveHeader(result.listHeaders()), Message: message}, c.convertError(err)
 }
 
 func (c *grpcCall) Abort() {

@@ -68,8 +68,8 @@ type Config struct {
 	Forwarder Forwarder
 	// Frames, unless nil, serves agentapi.FrameMethod. Its dictionaries must be for the Appender.
 	Frames *frame.Store
-	// GetTopology, unless nil, serves agentapi.TopologyMethod. The Receiver sets IsOverloaded.
-	GetTopology func(agentapi.TopologyRequest) agentapi.Topology
+	// Directory, unless nil, serves agentapi.TopologyMethod and agentapi.LeaveHeader.
+	Directory *agentapi.Directory
 	// ReadBatcher is the one that has wrapped the listeners.
 	ReadBatcher *host.ReadBatcher
 	// Run closes the listeners. A nil listener disables its protocol. For TLS, pass a tls.NewListener whose

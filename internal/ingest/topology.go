@@ -2,7 +2,11 @@ package ingest
 
 import (
 	"fmt"
+	"strconv"
+	"time"
 
+	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -50,7 +54,27 @@ func (c *topologyCall) Finish() (grpcserver.Response, error) {
 	if err := codec.Decode(c.message, &request); err != nil {
 		return grpcserver.Response{}, &requestError{malformed, fmt.Errorf("invalid topology request: %w", err)}
 	}
-	topology := c.receiver.config.GetTopology(request)
+	topology := c.receiver.config.Directory.GetTopology(request)
 	topology.IsOverloaded = c.receiver.IsOverloaded()
 	return grpcserver.Response{Message: codec.Encode(topology)}, nil
+}
+
+// addLeaveHeader adds agentapi.LeaveHeader for an agent, which is a client with an arrival deadline.
+func (e *export) addLeaveHeader(fields []hpack.HeaderField) []hpack.HeaderField {
+	directory := e.receiver.config.Directory
+	if e.arrivalDeadline == 0 || directory == nil || directory.GetLeaveRate() == 0 {
+		return fields
+	}
+	value := strconv.FormatFloat(directory.GetLeaveRate(), 'f', 4, 64)
+	return append(fields, hpack.HeaderField{Name: agentapi.LeaveHeader, Value: value})
+}
+
+// GetTotals returns the counters for agentapi.Directory.Run.
+func (r *Receiver) GetTotals() agentapi.Totals {
+	var latency dto.Metric
+	_ = r.counters.latency.Write(&latency) // A histogram returns no error.
+	return agentapi.Totals{
+		SpanCount: r.counters.spansAccepted.Load(), RequestCount: latency.GetHistogram().GetSampleCount(),
+		Latency: time.Duration(latency.GetHistogram().GetSampleSum() * float64(time.Second)),
+	}
 }

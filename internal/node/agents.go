@@ -15,3 +15,12 @@ func (n *Node) describeForAgents() agentapi.Node {
 	}
 	return agentapi.Node{ID: n.ID, Zone: n.Zone, Address: net.JoinHostPort(hostName, port)}
 }
+
+func (p *pipeline) newAgentDirectory() *agentapi.Directory {
+	n := p.node
+	return agentapi.NewDirectory(agentapi.DirectoryConfig{
+		View: n.metadata, Network: n.transport, Self: n.describeForAgents(), Process: n.process,
+		CoreCount:   n.Gate.GetCoreCount(),
+		IsAccepting: func() bool { return p.streams.GetStatus().IsWritable && p.checkAdmission() == nil },
+	})
+}

@@ -9,7 +9,6 @@ import (
 	"flowdedup/internal/cluster/refusals"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest"
-	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
@@ -168,13 +167,10 @@ func (p *pipeline) startReceiver() error {
 	if err != nil {
 		return err
 	}
-	directory := agentapi.NewDirectory(n.metadata, n.transport, n.describeForAgents())
-	n.startComponent("agent directory", directory.Run)
+	directory := p.newAgentDirectory()
 	p.receiver = ingest.New(ingest.Config{
-		GetTopology: func(request agentapi.TopologyRequest) agentapi.Topology {
-			return directory.GetTopology(request, p.streams.GetStatus().IsWritable && p.checkAdmission() == nil)
-		},
-		Appender: p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
+		Directory: directory,
+		Appender:  p.streams, Authorize: n.authorizeIngest, WrapHandler: n.restrictHost,
 		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection,
 		RecordRefusal: n.metadata.Refusals.RecordRefusal,
@@ -184,6 +180,7 @@ func (p *pipeline) startReceiver() error {
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
+	n.startComponent("agent directory", func(ctx context.Context) error { return directory.Run(ctx, p.receiver.GetTotals) })
 	n.startComponent("background share", p.adjustBackgroundShare)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)

@@ -3,10 +3,10 @@ package upstream
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"flowdedup/internal/ingest/agentapi"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
@@ -17,9 +17,16 @@ const (
 	// attemptTimeout exceeds maxArrivalDelay plus the time after which a node gives up a commit.
 	attemptTimeout = 13 * time.Second
 
-	// The time between unrequested probes doubles from firstProbeInterval to maxProbeInterval.
-	firstProbeInterval = time.Second
-	maxProbeInterval   = 12 * time.Second
+	// clockDriftDivisor bounds the rate at which cluster time can fall behind the agent's clock.
+	clockDriftDivisor = 100
+
+	// The time between unrequested probes is up to idleProbeInterval. Until the node's state is settled, it doubles from
+	// firstProbeInterval to maxProbeInterval.
+	idleProbeInterval = 2 * time.Minute
+	// returnProbeInterval replaces it for a primary outside the zone of the agent.
+	returnProbeInterval = 30 * time.Second
+	firstProbeInterval  = time.Second
+	maxProbeInterval    = 12 * time.Second
 	// A requested probe follows the previous one after minProbeInterval, or overloadProbeInterval on an overloaded node.
 	minProbeInterval      = 100 * time.Millisecond
 	overloadProbeInterval = 2 * time.Second
@@ -57,6 +64,12 @@ type connection struct {
 	minRoundTrip          time.Duration
 	avoidedUntil          time.Time
 	attemptCount          int
+	// The node's clock had reached clockTime at clockReadAt.
+	clockTime   model.Time
+	clockReadAt time.Time
+	// needsMove is true once the node has asked this agent to leave. The next probe then sets isLeaving, so that the slot
+	// chooses from a current topology. isExpired is likewise set by a probe after maxAge.
+	needsMove, isLeaving, isExpired bool
 	// isRetired is true once the connection has left its slot. It closes with its last attempt.
 	isRetired bool
 }
@@ -70,6 +83,12 @@ func (c *connection) hasSpareCapacity() bool {
 	return c.topology.IsAvailable && !c.topology.IsOverloaded
 }
 
+// excludesTarget reports whether a new connection to candidate would lead to the node that the agent leaves. It requires
+// Pool.mutex.
+func (c *connection) excludesTarget(candidate target) bool {
+	return candidate.Address == c.target.Address && (c.isAvoided() || c.isLeaving && c.target.isLearned)
+}
+
 // export makes the attempt for which the connection was acquired.
 func (c *connection) export(ctx context.Context, payload Payload) Result {
 	arrivalDeadline, timeout := c.getAttemptLimits()
@@ -79,26 +98,51 @@ func (c *connection) export(ctx context.Context, payload Payload) Result {
 	c.pool.attempts.WithLabelValues(outcomeNames[result.Outcome]).Inc()
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
+	if result.Outcome == Acknowledged {
+		c.applyAcknowledgement(result)
+	}
 	if result.Outcome == Acknowledged || result.RetryDelay > 0 {
 		c.respondedAt = time.Now()
 	}
 	c.attemptCount--
+	c.pool.attemptCount++
 	if c.isRetired && c.attemptCount == 0 {
 		c.cancel()
 	}
 	return result
 }
 
-// getAttemptLimits needs no wall clock. The node read its clock before probedAt, so the estimate is never ahead of it,
-// apart from a drift for which a twentieth of the delay remains.
+// applyAcknowledgement requires Pool.mutex. The chance to leave grows with the time since the previous response, so it is
+// the same for a busy and a quiet agent.
+func (c *connection) applyAcknowledgement(result Result) {
+	if result.Arrival > c.estimateClock() {
+		c.clockTime, c.clockReadAt = result.Arrival, time.Now()
+	}
+	if rand.Float64() < result.LeaveRate*min(time.Since(c.respondedAt), maxProbeInterval).Seconds() {
+		c.needsMove = true
+		c.needsProbe.NotifyOne()
+	}
+}
+
+// estimateClock is never ahead of the node's clock, and needs no wall clock. It requires Pool.mutex.
+func (c *connection) estimateClock() model.Time {
+	elapsed := time.Since(c.clockReadAt)
+	return c.clockTime.Add(elapsed - elapsed/clockDriftDivisor)
+}
+
+// getArrivalDelay leaves a twentieth for steps of the node's clock. It requires Pool.mutex.
+func (c *connection) getArrivalDelay() time.Duration {
+	delay := min(maxArrivalDelay, c.topology.Window/2)
+	return delay - delay/20
+}
+
 func (c *connection) getAttemptLimits() (arrivalDeadline model.Time, timeout time.Duration) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	if c.topology.Window == 0 {
 		return 0, version5AttemptTimeout
 	}
-	delay := min(maxArrivalDelay, c.topology.Window/2)
-	return c.topology.Time.Add(time.Since(c.probedAt) + delay - delay/20), attemptTimeout
+	return c.estimateClock().Add(c.getArrivalDelay()), attemptTimeout
 }
 
 func (c *connection) getState() (minRoundTrip time.Duration, hasSpareCapacity bool) {
@@ -112,6 +156,7 @@ func (c *connection) avoid() {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	c.avoidedUntil = time.Now().Add(avoidanceDuration)
+	c.pool.promoteStandby()
 	c.pool.changed.NotifyAll()
 }
 
@@ -120,6 +165,7 @@ func (c *connection) retire(cause error) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	c.retireLocked(cause)
+	c.pool.promoteStandby()
 }
 
 func (c *connection) retireLocked(cause error) {
@@ -127,6 +173,7 @@ func (c *connection) retireLocked(cause error) {
 		if occupant == c {
 			c.pool.connections[index], c.pool.lastError = nil, cause
 			c.pool.config.Logger.Debug("left a node", "address", c.target.Address, "cause", cause)
+			c.pool.recordConnectionEnd(c)
 		}
 	}
 	c.isRetired = true
@@ -134,99 +181,4 @@ func (c *connection) retireLocked(cause error) {
 		c.cancel()
 	}
 	c.pool.changed.NotifyAll()
-}
-
-// probe updates the state of the node.
-func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	start := time.Now()
-	topology, err := c.session.Probe(ctx)
-	if err != nil {
-		return err
-	}
-	// A learned address can lead elsewhere from this host. A loopback address can even lead to this agent.
-	if c.target.isLearned && topology.ClusterID != c.target.clusterID {
-		return errors.New("the address does not lead to a node of the cluster that has named it")
-	}
-	c.pool.mutex.Lock()
-	defer c.pool.mutex.Unlock()
-	c.topology, c.probedAt, c.respondedAt = topology, time.Now(), time.Now()
-	c.minRoundTrip = min(c.minRoundTrip, time.Since(start))
-	if len(topology.Nodes) > 0 {
-		c.pool.learned = listLearnedTargets(topology, c.target.serverName)
-	}
-	c.pool.changed.NotifyAll()
-	return nil
-}
-
-// monitor probes the node until it fails or ctx ends. It then closes the session, which fails the pending attempts.
-func (c *connection) monitor(ctx context.Context) {
-	defer c.session.Close()
-	defer c.cancel()
-	c.pool.tasks.Go(func() {
-		c.session.WaitForEnd(ctx)
-		c.retire(errEnded)
-	})
-	for count := 0; c.waitForProbeTime(ctx, getBackoff(firstProbeInterval, count, maxProbeInterval)); count++ {
-		if err := c.probeUnlessSilent(ctx); err != nil && ctx.Err() == nil {
-			c.pool.config.Logger.Warn("a node has failed", "address", c.target.Address, "error", err)
-			c.avoid()
-			c.retire(err)
-			return
-		}
-	}
-}
-
-// waitForProbeTime returns false if ctx ends.
-func (c *connection) waitForProbeTime(ctx context.Context, interval time.Duration) bool {
-	minInterval := minProbeInterval
-	if _, hasSpareCapacity := c.getState(); !hasSpareCapacity {
-		minInterval = overloadProbeInterval
-	}
-	timer := time.NewTimer(addJitter(interval))
-	defer timer.Stop()
-	_ = host.Sleep(ctx, minInterval)
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	case <-c.needsProbe:
-	}
-	return ctx.Err() == nil
-}
-
-// probeUnlessSilent compares the node with the alternative. So neither a slow network nor an overload of the whole
-// cluster moves the pending requests, which would add to the load.
-func (c *connection) probeUnlessSilent(ctx context.Context) error {
-	start, result := time.Now(), make(chan error, 1)
-	c.pool.tasks.Go(func() { result <- c.probe(ctx, probeTimeout) })
-	minRoundTrip, _ := c.getState()
-	ticker := time.NewTicker(silenceTick + minRoundTrip/2)
-	defer ticker.Stop()
-	for count := 0; count < silentTickCount; {
-		select {
-		case err := <-result:
-			return err
-		case <-ticker.C:
-		}
-		if c.isOnlyAlternativeResponding(start) {
-			count++
-		}
-	}
-	return errSilent
-}
-
-// isOnlyAlternativeResponding requests a probe of the alternative if that has had none since start.
-func (c *connection) isOnlyAlternativeResponding(start time.Time) bool {
-	c.pool.mutex.Lock()
-	defer c.pool.mutex.Unlock()
-	other := c.pool.findConnection(c)
-	if other == nil || c.respondedAt.After(start) {
-		return false
-	}
-	if other.probedAt.Before(start) {
-		other.needsProbe.NotifyOne()
-		return false
-	}
-	return other.hasSpareCapacity()
 }

@@ -16,6 +16,9 @@ const (
 	// An attempt is slow after minSlowDuration, two round trips, and slowDurationPerByte for each byte.
 	minSlowDuration     = 300 * time.Millisecond
 	slowDurationPerByte = 20 * time.Nanosecond
+	// The agent leaves a slow node only if the repeat was decisiveSpeedup times as fast. While all nodes are slow, either
+	// can win.
+	decisiveSpeedup = 4
 
 	// The delay between two rounds doubles from firstRetryDelay to maxRetryDelay, unless a limit or an overload sets it.
 	firstRetryDelay = 50 * time.Millisecond
@@ -53,6 +56,7 @@ type delivery struct {
 type attempt struct {
 	connection *connection
 	result     Result
+	duration   time.Duration
 }
 
 // Deliver sends request until it is acknowledged or rejected, or until shortly before ctx ends. The result's
@@ -112,10 +116,13 @@ func (d *delivery) runRound(ctx context.Context, first *connection) {
 			startedCount++
 			go func() {
 				callstack.Grow()
-				finished <- attempt{c, c.export(ctx, d.Payload)}
+				start := time.Now()
+				result := c.export(ctx, d.Payload)
+				finished <- attempt{c, result, time.Since(start)}
 			}()
 		}
 	}
+	start, hasFirstFailed := time.Now(), false
 	startAttempt(first)
 	minRoundTrip, _ := first.getState()
 	slowTicker := time.NewTicker(minSlowDuration + 2*minRoundTrip + time.Duration(len(d.Data))*slowDurationPerByte)
@@ -131,7 +138,10 @@ func (d *delivery) runRound(ctx context.Context, first *connection) {
 			if d.isComplete(last.result) {
 				cancel()
 			}
-			if last.result.Outcome == Acknowledged && last.connection != first {
+			isBetter := hasFirstFailed || last.duration < time.Since(start)/decisiveSpeedup
+			if last.connection == first {
+				hasFirstFailed = last.result.Outcome != Acknowledged
+			} else if last.result.Outcome == Acknowledged && isBetter {
 				first.avoid()
 			}
 			if last.result.Outcome != Refused && last.result.Outcome != Unconfirmed {

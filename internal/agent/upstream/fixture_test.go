@@ -1,10 +1,13 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -52,8 +55,8 @@ type fakeCluster struct {
 	mutex sync.Mutex
 	nodes []*fakeNode
 	// routes maps the reachable addresses to their nodes. A dial of any other address hangs.
-	routes    map[string]*fakeNode
-	dialCount int
+	routes                map[string]*fakeNode
+	dialCount, probeCount int
 }
 
 // newFakeCluster has a node for each of names, in the zone that is the name's first letter.
@@ -178,6 +181,10 @@ func (s *fakeSession) waitForAnswer(ctx context.Context, latency time.Duration) 
 func (s *fakeSession) Export(ctx context.Context, _ Payload, arrivalDeadline model.Time) (result Result) {
 	s.withNodes(func(node *fakeNode) {
 		node.exportCount, node.lastDeadline, result = node.exportCount+1, arrivalDeadline, node.results[0]
+		result.Arrival = getClusterTime()
+		if node.isDraining {
+			result.LeaveRate = 1
+		}
 		node.results = node.results[min(1, len(node.results)-1):]
 	}, s.node)
 	if err := s.waitForAnswer(ctx, s.copyNode().latency); err != nil {
@@ -191,15 +198,19 @@ func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
 		return agentapi.Topology{}, err
 	}
 	self := s.copyNode()
+	s.withNodes(func(*fakeNode) { s.probeCount++ }, s.node)
 	topology := agentapi.Topology{
 		ClusterID: self.clusterID, Time: getClusterTime(), Window: testWindow, Self: self.Node,
-		IsAvailable: !self.isDraining, IsOverloaded: self.isOverloaded,
+		IsAvailable: !self.isDraining, IsOverloaded: self.isOverloaded, FrameVersion: 1,
 	}
 	s.withNodes(func(node *fakeNode) {
 		if !node.isDraining && self.clusterID == testClusterID {
 			topology.Nodes = append(topology.Nodes, node.Node)
 		}
 	})
+	// Like a node, this lists the agent's zone first.
+	rand.Shuffle(len(topology.Nodes), reflect.Swapper(topology.Nodes))
+	slices.SortStableFunc(topology.Nodes, func(a, b agentapi.Node) int { return cmp.Compare(min(a.Zone, "b"), min(b.Zone, "b")) })
 	return topology, host.Sleep(ctx, 5*time.Millisecond)
 }
 

@@ -137,6 +137,7 @@ func parseAcknowledgement(header metadata.MD, message []byte) (result Result) {
 	arrival, _ := strconv.ParseInt(strings.Join(header.Get(agentapi.ArrivalHeader), ""), 10, 64)
 	result.AttemptCount, _ = strconv.Atoi(strings.Join(header.Get(agentapi.AttemptsHeader), ""))
 	result.Arrival, result.IsSpooled = model.Time(arrival), len(header.Get(agentapi.SpooledHeader)) > 0
+	result.LeaveRate, _ = strconv.ParseFloat(strings.Join(header.Get(agentapi.LeaveHeader), ""), 64)
 	return result
 }
 

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/notify"
@@ -62,18 +64,21 @@ type Pool struct {
 	// An element of connections is nil while its slot is empty.
 	connections [slotCount]*connection
 	// learned has the nodes of the latest topology.
-	learned []target
+	learned  []target
+	failures map[targetKey]failure
 	// changed follows each change of a slot or of a connection's state.
 	changed      notify.Broadcast
 	lastError    error
 	repeatBudget float64
+	attemptCount int64
 }
 
 // NewPool returns a Pool. It connects once Run is called.
 func NewPool(config Config) *Pool {
 	factory := metric.NewFactory(config.Metrics, "flowdedup_agent_")
 	p := &Pool{
-		config: config, repeatBudget: initialRepeatBudget, lastError: errors.New("the first connection is being made"),
+		config: config, failures: map[targetKey]failure{},
+		repeatBudget: initialRepeatBudget, lastError: errors.New("the first connection is being made"),
 		attempts: factory.NewCounterVector("attempts_total", "Requests sent to nodes, by outcome.", "outcome"),
 		repeats:  factory.NewCounter("repeats_total", "Slow requests that were also sent to a second node."),
 	}
@@ -95,11 +100,31 @@ func (p *Pool) visitConnections(emit func(value float64, labelValues ...string))
 // Run keeps the slots filled until ctx ends, and then closes every connection.
 func (p *Pool) Run(ctx context.Context) {
 	for index := range slotCount {
-		s := &slot{pool: p, index: index, failures: map[targetKey]failure{}}
+		s := &slot{pool: p, index: index}
 		s.warnings.Interval = warningInterval
 		p.tasks.Go(func() { s.run(ctx) })
 	}
 	p.tasks.Wait()
+}
+
+// Status describes a Pool.
+type Status struct {
+	Zone string
+	// Primary is zero without a connection.
+	Primary agentapi.Node
+	// AttemptCount counts the finished attempts.
+	AttemptCount int64
+}
+
+// GetStatus returns the current Status.
+func (p *Pool) GetStatus() Status {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	status := Status{Zone: p.config.Zone, AttemptCount: p.attemptCount}
+	if c := p.findConnection(nil); c != nil {
+		status.Primary = c.topology.Self
+	}
+	return status
 }
 
 // CheckReadiness returns nil while a connected node accepts spans.
@@ -130,6 +155,21 @@ func (p *Pool) findConnection(excluded *connection) (best *connection) {
 		}
 	}
 	return best
+}
+
+// promoteStandby exchanges the slots if only the standby is usable. The standbys of a node's agents are spread over the
+// other zones, whereas the rest of its zone may lack the capacity for them. It requires mutex.
+func (p *Pool) promoteStandby() {
+	if best := p.findConnection(nil); best != nil && best == p.connections[standbySlot] {
+		p.swapSlots()
+	}
+}
+
+// swapSlots requires mutex.
+func (p *Pool) swapSlots() {
+	slices.Reverse(p.connections[:])
+	p.connections[primarySlot].needsProbe.NotifyOne() // That also updates its probe interval.
+	p.changed.NotifyAll()
 }
 
 // acquireConnection returns the connection for a request's next attempt. Without one it returns an error, and a

@@ -64,10 +64,60 @@ func TestNoRequestFailsOrTakesASecondWhenThePrimaryFails(t *testing.T) {
 				// Far more requests than the repeat budget are pending when the fault is noticed.
 				c.deliverConcurrently(1500, 10*time.Millisecond, checkRequest)
 				require.NotSame(t, failed, c.getNode(primarySlot))
+				time.Sleep(returnProbeInterval)
 				require.Equal(t, "a", c.getNode(primarySlot).Zone)
 			})
 		})
 	}
+}
+
+func TestStandbyReplacesAFailedPrimaryAtFirst(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		standby := c.getNode(standbySlot)
+		c.withNodes(func(node *fakeNode) { node.isDown = true }, c.getNode(primarySlot))
+		c.deliverConcurrently(10, time.Second, func(Result, time.Duration) {})
+		require.Same(t, standby, c.getNode(primarySlot))
+		require.NotEqual(t, standby.Zone, c.getNode(standbySlot).Zone)
+	})
+}
+
+func TestAgentStaysWhenAllNodesAreSlow(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		primary := c.getNode(primarySlot)
+		c.withNodes(func(node *fakeNode) { node.latency = 500 * time.Millisecond })
+		c.withNodes(func(node *fakeNode) { node.latency = time.Second }, primary)
+		c.deliverConcurrently(10, time.Second, func(Result, time.Duration) {})
+		require.Same(t, primary, c.getNode(primarySlot))
+	})
+}
+
+func TestBusyAndQuietAgentsLeaveAtTheRateOfTheNode(t *testing.T) {
+	for _, requestCount := range []int{10, 200} {
+		stayCount := 0
+		for range 200 {
+			runWithPool(t, func(t *testing.T, c *fakeCluster) {
+				primary := c.getNode(primarySlot)
+				c.deliver()
+				c.withNodes(func(node *fakeNode) { node.results = []Result{{LeaveRate: 0.07}} }, primary)
+				c.deliverConcurrently(requestCount, 10*time.Second/time.Duration(requestCount), func(Result, time.Duration) {})
+				if c.getNode(primarySlot) == primary {
+					stayCount++
+				}
+				require.Equal(t, "a", c.getNode(primarySlot).Zone)
+			})
+		}
+		require.InDelta(t, 100, stayCount, 40)
+	}
+}
+
+func TestIdleAgentRarelyCallsTheNodes(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		time.Sleep(time.Hour)
+		c.withNodes(func(*fakeNode) {
+			require.Less(t, c.probeCount, 130)
+			require.Less(t, c.dialCount, 30)
+		})
+	})
 }
 
 func TestAgentReturnsToItsZone(t *testing.T) {
@@ -77,7 +127,7 @@ func TestAgentReturnsToItsZone(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.NotEqual(t, "a", c.getNode(primarySlot).Zone)
 		c.withNodes(func(node *fakeNode) { node.isDown = false })
-		time.Sleep(maxConnectedBackoff)
+		time.Sleep(5 * time.Minute)
 		require.Equal(t, "a", c.getNode(primarySlot).Zone)
 	})
 }

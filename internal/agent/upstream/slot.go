@@ -27,15 +27,15 @@ const (
 	// A target is skipped after a failure, for a time that doubles up to a limit. The limit depends on whether the slot
 	// has a connection, only the other slot has one, or neither does.
 	firstTargetBackoff     = 100 * time.Millisecond
-	maxConnectedBackoff    = 5 * time.Minute
+	maxConnectedBackoff    = 3 * time.Minute
 	maxEmptySlotBackoff    = 10 * time.Second
 	maxDisconnectedBackoff = time.Second
 
 	// A connection that ends within minConnectionLifetime counts as a failure of its target.
 	minConnectionLifetime = 10 * time.Second
-	// A slot chooses again after half of maxConnectionAge to all of it, so that added and restarted nodes get agents,
-	// and so that renewed credentials are used.
-	maxConnectionAge = 3 * time.Minute
+	// A slot chooses again after half of maxConnectionAge to all of it, so that renewed credentials are used, and so
+	// that standbys and the agents of a nearly idle cluster reach new nodes too.
+	maxConnectionAge = 10 * time.Minute
 	// warningInterval is the least time between two warnings of a slot.
 	warningInterval = 30 * time.Second
 )
@@ -46,13 +46,12 @@ var errNoImprovement = errors.New("the node is no better than those that the age
 type slot struct {
 	pool  *Pool
 	index int
-	// installed is the slot's latest connection, until the slot has noticed its end.
-	installed *connection
-	failures  map[targetKey]failure
 	// prefersEndpoints is true after a failed dial of a learned address, so that an empty slot alternates between the
 	// two kinds. Behind a load balancer, no learned address may be reachable.
 	prefersEndpoints bool
-	warnings         rate.Sometimes
+	// dialTimeout is for the latest result of chooseTarget.
+	dialTimeout time.Duration
+	warnings    rate.Sometimes
 }
 
 // failure is the history of a target.
@@ -63,8 +62,10 @@ type failure struct {
 }
 
 func (s *slot) run(ctx context.Context) {
+	if s.index == standbySlot {
+		s.waitForFirstPrimary(ctx)
+	}
 	for failureCount := 0; ctx.Err() == nil; {
-		s.recordConnectionEnd()
 		candidate, retryDelay, changed := s.chooseTarget(ctx)
 		if candidate == nil {
 			waitContext, cancel := context.WithTimeout(ctx, retryDelay)
@@ -83,7 +84,21 @@ func (s *slot) run(ctx context.Context) {
 	}
 }
 
-// chooseTarget returns a random one of the best targets that outrank the slot's connection. Without one, it returns
+// waitForFirstPrimary spares the endpoints a second connection, and lets the primaries of all agents connect first.
+func (s *slot) waitForFirstPrimary(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.pool.mutex.Lock()
+		isConnected, changed := s.pool.findConnection(nil) != nil, s.pool.changed.WatchNext()
+		s.pool.mutex.Unlock()
+		if isConnected {
+			break
+		}
+		_ = notify.Wait(ctx, changed)
+	}
+	_ = host.Sleep(ctx, addJitter(firstDialTimeout))
+}
+
+// chooseTarget returns the first of the best targets that outrank the slot's connection. Without one, it returns
 // the time after which, and a channel after whose closing, there may be one.
 func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.Duration, changed <-chan struct{}) {
 	p := s.pool
@@ -93,26 +108,31 @@ func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	candidates = slices.Concat(candidates, p.learned)
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	candidates = slices.Concat(candidates, p.learned)
 	current := p.connections[s.index]
 	bestRank, maxBackoff := p.rankConnection(s.index, current), s.getMaxBackoff()
 	retryDelay = maxBackoff
 	for _, candidate := range candidates {
-		rank, history := p.rankTarget(s.index, candidate), s.failures[candidate.getKey()]
+		rank, history := p.rankTarget(s.index, candidate), p.failures[candidate.getKey()]
 		if current == nil && s.prefersEndpoints && candidate.isLearned {
 			rank = max(rank, unusableRank)
 		}
-		if rank >= bestRank || current != nil && candidate.Address == current.target.Address && current.isAvoided() {
+		if rank >= bestRank || current != nil && current.excludesTarget(candidate) {
 			continue
 		}
 		if remaining := time.Until(history.failedAt.Add(min(history.backoff, maxBackoff))); remaining > 0 {
 			retryDelay = min(retryDelay, remaining)
 		} else {
-			best, bestRank = &candidate, rank
+			best, bestRank, s.dialTimeout = &candidate, rank, s.getDialTimeout(candidate, len(candidates))
 		}
 	}
-	return best, retryDelay, p.changed.WatchNext()
+	changed = p.changed.WatchNext()
+	if best != nil && s.index == primarySlot && p.isStandbyFor(*best) {
+		p.swapSlots()
+		return nil, retryDelay, changed
+	}
+	return best, retryDelay, changed
 }
 
 func (s *slot) getRank() int {
@@ -144,7 +164,7 @@ func (s *slot) connect(ctx context.Context, candidate target) error {
 		pool: p, target: candidate, session: session, createdAt: time.Now(), needsProbe: notify.NewSignal(),
 		maxAge: addJitter(maxConnectionAge), cancel: cancel, minRoundTrip: math.MaxInt64,
 	}
-	err = c.probe(ctx, getBackoff(firstDialTimeout, s.failures[candidate.getKey()].count, maxDialTimeout))
+	err = c.probe(ctx, s.dialTimeout)
 	if err == nil {
 		err = s.installConnection(c)
 	}
@@ -153,8 +173,6 @@ func (s *slot) connect(ctx context.Context, candidate target) error {
 		session.Close()
 		return err
 	}
-	s.recordConnectionEnd()
-	s.installed = c
 	p.tasks.Go(func() { c.monitor(ctx) })
 	return nil
 }
@@ -171,42 +189,48 @@ func (s *slot) installConnection(c *connection) error {
 		previous.retireLocked(errSuperseded)
 	}
 	p.connections[s.index] = c
+	p.promoteStandby()
 	p.changed.NotifyAll()
 	p.config.Logger.Debug("connected to a node",
 		"role", slotNames[s.index], "address", c.target.Address, "node", c.topology.Self.ID, "zone", c.topology.Self.Zone)
 	return nil
 }
 
-// recordConnectionEnd updates the history of the installed connection's target, if the connection is retired.
-func (s *slot) recordConnectionEnd() {
-	s.pool.mutex.Lock()
-	defer s.pool.mutex.Unlock()
-	c := s.installed
-	if c == nil || !c.isRetired {
-		return
+// getDialTimeout is short only if the slot needs a connection and has another target. A node that is busy with the
+// handshakes of a whole fleet would never finish them if the agents gave up and began again. It requires Pool.mutex.
+func (s *slot) getDialTimeout(candidate target, candidateCount int) time.Duration {
+	if current := s.pool.connections[s.index]; candidateCount == 1 || current != nil && current.isUsable() {
+		return maxDialTimeout
 	}
-	s.installed = nil
+	return getBackoff(firstDialTimeout, s.pool.failures[candidate.getKey()].count, maxDialTimeout)
+}
+
+// recordConnectionEnd updates the history of the target of c. It requires mutex.
+func (p *Pool) recordConnectionEnd(c *connection) {
 	if time.Since(c.createdAt) >= minConnectionLifetime {
-		delete(s.failures, c.target.getKey())
+		delete(p.failures, c.target.getKey())
 	} else {
-		s.addFailure(c.target, 0)
+		p.addFailure(c.target, 0)
 	}
 	if c.isAvoided() {
-		s.addFailure(c.target, avoidanceDuration)
+		p.addFailure(c.target, avoidanceDuration)
 	}
 }
 
-func (s *slot) addFailure(failed target, minBackoff time.Duration) {
-	maps.DeleteFunc(s.failures, func(_ targetKey, history failure) bool {
+// addFailure requires mutex.
+func (p *Pool) addFailure(failed target, minBackoff time.Duration) {
+	maps.DeleteFunc(p.failures, func(_ targetKey, history failure) bool {
 		return time.Since(history.failedAt) > 2*maxConnectedBackoff
 	})
-	count := s.failures[failed.getKey()].count
+	count := p.failures[failed.getKey()].count
 	backoff := max(getBackoff(firstTargetBackoff, count, maxConnectedBackoff), minBackoff)
-	s.failures[failed.getKey()] = failure{count: count + 1, failedAt: time.Now(), backoff: addJitter(backoff)}
+	p.failures[failed.getKey()] = failure{count: count + 1, failedAt: time.Now(), backoff: addJitter(backoff)}
 }
 
 func (s *slot) recordDialFailure(ctx context.Context, failed target, err error) {
-	s.addFailure(failed, 0)
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	s.pool.addFailure(failed, 0)
 	if errors.Is(err, errNoImprovement) || ctx.Err() != nil {
 		s.prefersEndpoints = false
 		return
@@ -215,7 +239,5 @@ func (s *slot) recordDialFailure(ctx context.Context, failed target, err error) 
 	s.warnings.Do(func() {
 		s.pool.config.Logger.Warn("cannot connect to a node", "address", failed.Address, "error", err)
 	})
-	s.pool.mutex.Lock()
-	defer s.pool.mutex.Unlock()
 	s.pool.lastError = fmt.Errorf("%s: %w", failed.Address, err)
 }

@@ -12,14 +12,15 @@ const lookupTimeout = 2 * time.Second
 
 // A rank orders the targets of a slot, best first.
 const (
-	// preferredZoneRank is for a learned node in the agent's zone or, for the standby, in another.
-	preferredZoneRank = iota
-	otherZoneRank
+	// learnedRank is for a learned node. The order of the topology decides between them.
+	learnedRank = iota
+	// sharedZoneRank is for a learned standby in the primary's zone.
+	sharedZoneRank
 	// endpointRank is worse than both, since all agents start at the same endpoints.
 	endpointRank
 	// sharedAddressRank is for the endpoint that the other slot has. It may be a load balancer.
 	sharedAddressRank
-	// expiredRank is for a connection that has passed its maxAge.
+	// expiredRank is for a connection that has passed its maxAge, or that the agent is asked to leave.
 	expiredRank
 	// unusableRank is for a connection to a node that is avoided, drains or refuses everything.
 	unusableRank
@@ -81,21 +82,25 @@ func (p *Pool) resolveName(ctx context.Context, name string) (hostNames []string
 // rankTarget requires mutex.
 func (p *Pool) rankTarget(slotIndex int, candidate target) int {
 	other := p.connections[slotCount-1-slotIndex]
-	isInPreferredZone := candidate.Zone == p.config.Zone
-	if slotIndex == standbySlot {
-		isInPreferredZone = !isInPreferredZone && (other == nil || candidate.Zone != other.topology.Self.Zone)
-	}
 	switch {
+	case slotIndex == primarySlot && candidate.isLearned && p.isStandbyFor(candidate):
+		return learnedRank
 	case other != nil && candidate.ID != "" && candidate.ID == other.topology.Self.ID:
 		return noRank
-	case candidate.isLearned && isInPreferredZone:
-		return preferredZoneRank
+	case candidate.isLearned && slotIndex == standbySlot && other != nil && candidate.Zone == other.topology.Self.Zone:
+		return sharedZoneRank
 	case candidate.isLearned:
-		return otherZoneRank
+		return learnedRank
 	case other != nil && candidate.Address == other.target.Address:
 		return sharedAddressRank
 	}
 	return endpointRank
+}
+
+// isStandbyFor reports whether the standby can become the primary in place of a dial of candidate. It requires mutex.
+func (p *Pool) isStandbyFor(candidate target) bool {
+	c := p.connections[standbySlot]
+	return c != nil && c.target.getKey() == candidate.getKey() && c.isUsable() && !c.isExpired && !c.isLeaving
 }
 
 // rankConnection accepts nil. It requires mutex.
@@ -109,7 +114,7 @@ func (p *Pool) rankConnection(slotIndex int, c *connection) int {
 	if !c.isUsable() {
 		return max(rank, unusableRank)
 	}
-	if time.Since(c.createdAt) > c.maxAge {
+	if c.isExpired || c.isLeaving {
 		return max(rank, expiredRank)
 	}
 	return rank

@@ -1,7 +1,7 @@
 // Package upstream delivers an agent's requests to the nodes of a cluster.
 //
-// A Pool has two slots: a connection to a node of the agent's zone, and a standby in another zone. Each slot replaces
-// its connection when a better node is known. The Pool reaches a node only through Session, so nothing outside of
+// A Pool has two slots: a primary, usually in the agent's zone, and a standby in another zone. The standby replaces a
+// primary that fails. Any other move follows the advice of the nodes (package agentapi). The Pool reaches a node only through Session, so nothing outside of
 // grpc.go and frames.go depends on the protocol.
 //
 // Invariants:
@@ -70,4 +70,6 @@ type Result struct {
 	Err error
 	// RetryDelay is the node's hint, or zero.
 	RetryDelay time.Duration
+	// LeaveRate is the value of agentapi.LeaveHeader.
+	LeaveRate float64
 }

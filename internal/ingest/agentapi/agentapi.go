@@ -22,6 +22,8 @@ const (
 	ArrivalHeader = "flowdedup-arrival-ms"
 	// AttemptsHeader has the number of an agent's attempts that may have been saved, if there are several.
 	AttemptsHeader = "flowdedup-attempts"
+	// LeaveHeader has the share of its agents that a node asks to leave in each second. It is absent if that is zero.
+	LeaveHeader = "flowdedup-leave-rate"
 	// SpooledHeader is "true" if an agent has acknowledged the request from its spool.
 	SpooledHeader = "flowdedup-spooled"
 )
@@ -39,7 +41,7 @@ type Topology struct {
 	// IsAvailable is false while the node refuses every request or drains.
 	IsAvailable  bool
 	IsOverloaded bool
-	// Nodes is a random sample of the live members that do not drain, from the agent's zone and from the others.
+	// Nodes is a sample of the live members that do not drain, in the order in which the agent should try them.
 	Nodes []Node
 	// FrameVersion is that of the frames that the node takes, or zero. TagKeys then has the cluster's current ones.
 	FrameVersion int

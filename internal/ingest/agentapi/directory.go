@@ -3,9 +3,9 @@ package agentapi
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -16,108 +16,170 @@ import (
 )
 
 const (
-	// In each fetchInterval, a Directory asks up to fetchCount members whose addresses it lacks.
-	fetchInterval = time.Second
-	fetchCount    = 16
+	// In each exchangeInterval, a Directory exchanges reports with the exchangeCount members whose reports are oldest.
+	exchangeInterval = time.Second
+	exchangeCount    = 8
 	// sampleSize bounds the nodes that a Topology lists from the agent's zone, and those from all other zones.
-	sampleSize = 8
+	sampleSize = 4
 )
 
-var describeMethod = transport.Method[transport.Empty, Node]{Name: "agentapi.Describe", Lane: transport.ControlLane}
+// exchangeMessage is the request and the response of exchangeMethod.
+type exchangeMessage struct {
+	Process model.Process
+	Report  report
+}
 
-// Directory is a node's table of the members' OTLP addresses. It asks each process once, so the metadata needs no
-// field for them, and a member that does not serve agents is never listed.
+var exchangeMethod = transport.Method[exchangeMessage, exchangeMessage]{
+	Name: "agentapi.ExchangeReports", Lane: transport.ControlLane,
+}
+
+// DirectoryConfig configures a Directory. All fields are required.
+type DirectoryConfig struct {
+	View      state.View
+	Network   *transport.Transport
+	Self      Node
+	Process   model.Process
+	CoreCount int
+	// IsAccepting returns false while this node refuses every request.
+	IsAccepting func() bool
+}
+
+// peer is what a Directory knows of another process.
+type peer struct {
+	// report is nil until the process has sent one. askedAt is the time of the latest exchange or attempt.
+	report  *report
+	askedAt time.Time
+}
+
+// Directory is a node's table of the members' OTLP addresses and loads. The members exchange them directly, so the
+// metadata needs no fields for them, and a member that does not serve agents is never listed.
 type Directory struct {
-	view    state.View
-	network *transport.Transport
-	self    Node
+	config    DirectoryConfig
+	balance   atomic.Pointer[balance]
+	leaveRate atomic.Pointer[float64]
 
 	mutex sync.Mutex
-	nodes map[model.Process]Node
+	self  report
+	peers map[model.Process]peer
 }
 
-// NewDirectory lets the other members learn of self. The caller must call Run.
-func NewDirectory(view state.View, network *transport.Transport, self Node) *Directory {
-	describeMethod.Handle(network, func(context.Context, *transport.Empty) (*Node, error) { return &self, nil })
-	return &Directory{view: view, network: network, self: self, nodes: map[model.Process]Node{}}
+// NewDirectory lets the other members learn of this node. The caller must call Run.
+func NewDirectory(config DirectoryConfig) *Directory {
+	d := &Directory{config: config, peers: map[model.Process]peer{}}
+	d.self = report{config.Self, Load{CoreCount: config.CoreCount, Efficiency: 1}}
+	d.balance.Store(newBalance(nil))
+	d.leaveRate.Store(new(0.0))
+	exchangeMethod.Handle(config.Network, func(_ context.Context, message *exchangeMessage) (*exchangeMessage, error) {
+		d.addReport(message)
+		return d.buildMessage(), nil
+	})
+	return d
 }
 
-// Run follows the membership until ctx ends.
-func (d *Directory) Run(ctx context.Context) error {
+// Run follows the members and their loads until ctx ends.
+func (d *Directory) Run(ctx context.Context, getTotals func() Totals) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	previous, measuredAt := getTotals(), time.Now()
 	for {
-		var calls sync.WaitGroup
-		state := d.view.GetState()
-		d.deleteEndedProcesses(state)
-		for _, member := range drawSample(d.listUnknownMembers(state), fetchCount) {
-			calls.Go(func() { d.fetchNode(ctx, member) })
+		for _, member := range d.chooseMembers() {
+			calls.Go(func() { d.exchangeReports(ctx, member) })
 		}
-		calls.Wait()
-		if err := host.Sleep(ctx, fetchInterval); err != nil {
+		if err := host.Sleep(ctx, exchangeInterval); err != nil {
 			return err
 		}
+		current, now := getTotals(), time.Now()
+		d.updateBalance(previous, current, now.Sub(measuredAt))
+		previous, measuredAt = current, now
 	}
 }
 
-func (d *Directory) deleteEndedProcesses(state *state.State) {
+// chooseMembers returns the members to ask now, and forgets the processes that have ended.
+func (d *Directory) chooseMembers() (members []*state.Member) {
+	current := d.config.View.GetState()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	maps.DeleteFunc(d.nodes, func(process model.Process, _ Node) bool { return !state.IsRegistered(process) })
-}
-
-func (d *Directory) listUnknownMembers(state *state.State) (members []*state.Member) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for id, member := range state.Members {
-		if _, isKnown := d.nodes[member.Process]; !isKnown && state.IsLive(id) {
+	maps.DeleteFunc(d.peers, func(process model.Process, _ peer) bool { return !current.IsRegistered(process) })
+	for id, member := range current.Members {
+		if id != d.self.ID && current.IsLive(id) && time.Since(d.peers[member.Process].askedAt) >= exchangeInterval {
 			members = append(members, member)
 		}
+	}
+	slices.SortFunc(members, func(a, b *state.Member) int {
+		return d.peers[a.Process].askedAt.Compare(d.peers[b.Process].askedAt)
+	})
+	members = members[:min(len(members), exchangeCount)]
+	for _, member := range members {
+		d.peers[member.Process] = peer{d.peers[member.Process].report, time.Now()}
 	}
 	return members
 }
 
-// fetchNode ignores a failed call, which the next interval repeats.
-func (d *Directory) fetchNode(ctx context.Context, member *state.Member) {
-	node, err := describeMethod.CallWithTimeout(ctx, fetchInterval, d.network, member.GetPeer(), &transport.Empty{})
-	if err == nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.nodes[member.Process] = *node
-	}
-}
-
-// GetTopology answers request. isAccepting is false while this node refuses every request.
-func (d *Directory) GetTopology(request TopologyRequest, isAccepting bool) Topology {
-	state := d.view.GetState()
-	isAvailable := func(id model.NodeID) bool { return state.IsLive(id) && !state.Members[id].IsDraining }
-	var sameZone, otherZones []Node
+func (d *Directory) buildMessage() *exchangeMessage {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, node := range d.nodes {
-		switch {
-		case !isAvailable(node.ID):
-		case node.Zone == request.Zone:
-			sameZone = append(sameZone, node)
-		default:
-			otherZones = append(otherZones, node)
-		}
-	}
-	topology := Topology{
-		ClusterID: state.ClusterID, Time: d.view.GetTime(), Window: state.Settings.Window,
-		Self: d.self, IsAvailable: isAccepting && isAvailable(d.self.ID),
-		Nodes: slices.Concat(drawSample(sameZone, sampleSize), drawSample(otherZones, sampleSize)),
-	}
-	if offersFrames(state) {
-		topology.FrameVersion, topology.TagKeys = frame.Version, state.Identity.GetRules(topology.Time).TagKeys
-	}
-	return topology
+	return &exchangeMessage{d.config.Process, d.self}
 }
 
-// drawSample reorders elements, and returns up to count random ones.
-func drawSample[Element any](elements []Element, count int) []Element {
-	count = min(count, len(elements))
-	for index := range count {
-		drawn := index + rand.IntN(len(elements)-index)
-		elements[index], elements[drawn] = elements[drawn], elements[index]
+func (d *Directory) addReport(message *exchangeMessage) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.peers[message.Process] = peer{&message.Report, time.Now()}
+}
+
+// exchangeReports counts a member that does not answer as slow.
+func (d *Directory) exchangeReports(ctx context.Context, member *state.Member) {
+	message, err := exchangeMethod.CallWithTimeout(ctx, exchangeInterval, d.config.Network, member.GetPeer(), d.buildMessage())
+	if err == nil {
+		d.addReport(message)
+		return
 	}
-	return elements[:count]
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if known := d.peers[member.Process].report; known != nil {
+		known.Load.Latency = max(known.Load.Latency, exchangeInterval)
+	}
+}
+
+func isAvailable(current *state.State, id model.NodeID) bool {
+	return current.IsLive(id) && !current.Members[id].IsDraining
+}
+
+func (d *Directory) updateBalance(previous, current Totals, elapsed time.Duration) {
+	members := d.config.View.GetState()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.self.Load.addInterval(previous, current, elapsed)
+	var reports []report
+	for process, known := range d.peers {
+		if known.report != nil && members.IsRegistered(process) && isAvailable(members, known.report.ID) {
+			reports = append(reports, *known.report)
+		}
+	}
+	if !isAvailable(members, d.self.ID) {
+		d.balance.Store(newBalance(reports))
+		d.leaveRate.Store(new(float64(drainLeaveRate)))
+		return
+	}
+	next := newBalance(append(reports, d.self))
+	d.balance.Store(next)
+	d.leaveRate.Store(new(next.getLeaveRate(d.self)))
+	d.self.Load.Efficiency = next.getNextEfficiency(d.self, elapsed)
+}
+
+// GetLeaveRate returns the value of LeaveHeader.
+func (d *Directory) GetLeaveRate() float64 { return *d.leaveRate.Load() }
+
+// GetTopology answers request, apart from IsOverloaded.
+func (d *Directory) GetTopology(request TopologyRequest) Topology {
+	current := d.config.View.GetState()
+	topology := Topology{
+		ClusterID: current.ClusterID, Time: d.config.View.GetTime(), Window: current.Settings.Window, Self: d.config.Self,
+		IsAvailable: d.config.IsAccepting() && isAvailable(current, d.config.Self.ID),
+		Nodes:       d.balance.Load().drawNodes(request.Zone),
+	}
+	if offersFrames(current) {
+		topology.FrameVersion, topology.TagKeys = frame.Version, current.Identity.GetRules(topology.Time).TagKeys
+	}
+	return topology
 }

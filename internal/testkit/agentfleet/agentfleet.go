@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/agent"
+	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
@@ -25,31 +26,43 @@ const (
 	pollInterval      = 10 * time.Millisecond
 )
 
-// fleet has an agent for each connection index of the generator.
-type fleet []agent.Embedded
+// Fleet has an agent for each connection index of the generator.
+type Fleet struct {
+	// The agents take turns in Zones.
+	Zones  []string
+	agents []agent.Embedded
+}
+
+// Configure is Fleet.Configure for agents without zones.
+func Configure(load *loadgen.Config, credentials *credential.ClientFlags) error {
+	return new(Fleet).Configure(load, credentials)
+}
 
 // Configure makes load send through agents, which use credentials and load.Endpoints as they are when the load starts.
-func Configure(load *loadgen.Config, credentials *credential.ClientFlags) error {
+func (f *Fleet) Configure(load *loadgen.Config, credentials *credential.ClientFlags) error {
 	if load.Protocol != loadgen.ProtocolGRPC || load.Compression != "none" {
 		return errors.New("--agents requires --protocol grpc and --compression none")
 	}
 	load.OpenSender = func(ctx context.Context, connectionCount int) (loadgen.Sender, func(), error) {
 		config := agent.Config{Host: host.NewSystemHost(), Endpoints: load.Endpoints, Credentials: *credentials}
-		return startFleet(ctx, config, connectionCount)
+		return f.startAgents(ctx, config, connectionCount)
 	}
 	return nil
 }
 
-// startFleet returns once every agent has a connection.
-func startFleet(ctx context.Context, config agent.Config, agentCount int) (loadgen.Sender, func(), error) {
+// startAgents returns once every agent has a connection.
+func (f *Fleet) startAgents(ctx context.Context, config agent.Config, agentCount int) (loadgen.Sender, func(), error) {
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
 	stop := func() {
 		cancel()
 		running.Wait()
 	}
-	agents := make(fleet, agentCount)
+	agents := make([]agent.Embedded, agentCount)
 	for index := range agents {
+		if len(f.Zones) > 0 {
+			config.Zone = f.Zones[index%len(f.Zones)]
+		}
 		agents[index] = agent.NewEmbedded(config)
 		running.Go(func() { agents[index].Run(runContext) })
 	}
@@ -63,12 +76,21 @@ func startFleet(ctx context.Context, config agent.Config, agentCount int) (loadg
 			}
 		}
 	}
-	return agents, stop, nil
+	f.agents = agents
+	return f, stop, nil
+}
+
+// ListStatuses describes the agents of a running load.
+func (f *Fleet) ListStatuses() (statuses []upstream.Status) {
+	for _, embedded := range f.agents {
+		statuses = append(statuses, embedded.GetStatus())
+	}
+	return statuses
 }
 
 // Send implements loadgen.Sender.
-func (f fleet) Send(ctx context.Context, connection int, body []byte) loadgen.Response {
-	result, err := f[connection].Export(ctx, body)
+func (f *Fleet) Send(ctx context.Context, connection int, body []byte) loadgen.Response {
+	result, err := f.agents[connection].Export(ctx, body)
 	switch status.Code(err) {
 	case codes.OK:
 		return loadgen.Response{

@@ -1,0 +1,73 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/agentfleet"
+	"flowdedup/internal/testkit/loadgen"
+)
+
+// table prints a row for each sample, and totals for the time from faultStart on.
+type table struct {
+	nodes      []localcluster.Node
+	fleet      *agentfleet.Fleet
+	limiter    *limiter
+	cpuLimit   float64
+	faultStart time.Duration
+
+	rowCount                   int
+	usedTimes                  []time.Duration
+	attemptCount, failureCount int64
+	// requestCount counts the exports, and addedCount the attempts beyond them.
+	requestCount, addedCount int64
+
+	mutex     sync.Mutex
+	latencies loadgen.LatencyHistogram
+}
+
+func (t *table) addAcknowledgement(acknowledgement loadgen.Acknowledgement) {
+	if acknowledgement.Offset >= t.faultStart-time.Second {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.latencies.AddLatency(acknowledgement.Latency)
+	}
+}
+
+func (t *table) addSample(sample loadgen.Sample) {
+	agentCounts, remoteCount, attemptCount := map[model.NodeID]int{}, 0, int64(0)
+	for _, status := range t.fleet.ListStatuses() {
+		agentCounts[status.Primary.ID]++
+		attemptCount += status.AttemptCount
+		if status.Primary.Zone != status.Zone {
+			remoteCount++
+		}
+	}
+	requestCount := sample.Attempts.Acknowledged + sample.Attempts.GetFailureCount()
+	if t.rowCount++; t.rowCount > int(t.faultStart.Seconds()) {
+		t.requestCount += requestCount
+		t.addedCount += attemptCount - t.attemptCount - requestCount
+		t.failureCount += sample.Attempts.GetFailureCount()
+	}
+	t.attemptCount = attemptCount
+	var columns strings.Builder
+	for index, node := range t.nodes {
+		usedTime := t.limiter.getUsedTime(index)
+		fmt.Fprintf(&columns, " %3d/%3d%%", agentCounts[node.ID], int(100*max(usedTime-t.usedTimes[index], 0).Seconds()/t.cpuLimit))
+		t.usedTimes[index] = usedTime
+	}
+	fmt.Printf("%3.0fs %6d spans, p50 %4.0f, p99 %4.0f, max %4.0f ms, %d failed, %3d in another zone; agents/CPU:%s\n",
+		sample.ElapsedSeconds, sample.AcknowledgedSpans, sample.Latency.P50Ms, sample.Latency.P99Ms, sample.Latency.MaxMs,
+		sample.Attempts.GetFailureCount(), remoteCount, &columns)
+}
+
+func (t *table) printTotals() {
+	fmt.Printf("from the fault on: %s, %d of %d exports failed, the agents added %.1f%% attempts\n",
+		t.latencies.GetLatency(), t.failureCount, t.requestCount, 100*float64(t.addedCount)/float64(max(t.requestCount, 1)))
+}
