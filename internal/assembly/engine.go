@@ -148,9 +148,9 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 		}
 		output.spanCount += uint64(entry.spanCount)
 		if lateness >= 0 {
-			section := summary.Section{Runs: source.Runs, Layout: layout}
+			work.spans = summary.Section{Runs: source.Runs, Layout: layout}.AppendSpans(work.spans[:0], int(entry.offset))
 			key := indexKey{stream: source.Stream, epoch: input.epoch}
-			output.addLateSpans(section, int(entry.offset), min(lateness, e.settings.Lookback), key)
+			output.addLateSpans(run.GetTraceID(), work.spans, min(lateness, e.settings.Lookback), key)
 		}
 	}
 	if inWindowCount > 0 {
@@ -277,6 +277,9 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 			intervalEnd = e.settings.GetInterval(start).To
 		}
 		work.addDecision(id, start, &shape)
+		if work.matches != 0 {
+			e.getOutput(start).addMatch(model.Match{Trace: model.TraceKey{ID: *id, Start: start}, Mask: work.matches})
+		}
 	}
 	e.outputDecisions(work)
 }

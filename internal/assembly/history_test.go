@@ -26,8 +26,16 @@ type delivery struct {
 	service  string
 	spans    []summary.Span
 	links    []model.TraceID
-	// rootDuration is the duration of each root among spans.
-	rootDuration time.Duration
+	// duration is that of each of spans.
+	duration time.Duration
+	matches  uint32
+}
+
+func (d *delivery) setDuration(duration time.Duration) {
+	d.duration = duration
+	for index := range d.spans {
+		d.spans[index].TimeDigest = summary.NewTimeDigest(0, uint64(duration))
+	}
 }
 
 // history is the whole input of a test, both as deliveries and as epoch indexes.
@@ -84,10 +92,13 @@ func generateHistory(seed uint64) *history {
 	for number := range idCount {
 		arrival := settings.Origin + model.Time(random.Int64N(length.Milliseconds()))
 		arrival = arrival.Truncate(pickElement(random, millisecond, time.Second))
+		duration := time.Duration(1) << random.IntN(40)
 		for count := random.IntN(30); count >= 0 && arrival.Sub(settings.Origin) < length; count-- {
 			added := delivery{id: newTraceID(number), arrival: arrival, spans: generateSpans(random)}
 			added.position.Stream = model.StreamID(1 + random.IntN(testStreamCount))
-			added.rootDuration = 1 << random.IntN(40)
+			duration = pickElement(random, duration, duration, 1<<random.IntN(40))
+			added.setDuration(duration)
+			added.matches = uint32(convertToInt(random.IntN(8) == 0)) << random.IntN(32)
 			added.service = fmt.Sprint("service-", random.IntN(testServiceCount))
 			for range random.IntN(3) {
 				added.links = append(added.links, newTraceID(pickElement(random, idCount, random.IntN(idCount))))
@@ -97,10 +108,10 @@ func generateHistory(seed uint64) *history {
 				settings.Window-millisecond, settings.Window, gap-millisecond, gap-millisecond, gap))
 		}
 	}
-	h.buildIndexes()
 	if seed%2 == 1 {
-		h.version6From = ((h.settings.Origin + h.getEnd()) / 2).Truncate(h.settings.EpochLength)
+		h.version6From = settings.Origin.Add(length / 2).Truncate(h.settings.EpochLength)
 	}
+	h.buildIndexes()
 	return h
 }
 
@@ -109,7 +120,8 @@ func generateSpans(random *rand.Rand) []summary.Span {
 	for index := range spans {
 		span := &spans[index]
 		span.ID, span.Label, span.PreviousLabel = 1+random.Uint64N(3), random.Uint64N(2), 2+random.Uint64N(2)
-		span.ParentID, span.HasError, span.IsEntry = span.ID-1, random.IntN(10) == 0, span.Label == 0
+		span.ParentID = span.ID - 1
+		span.Class = summary.NewClass(int32(summary.ServerKind+span.Label%2), int32(summary.ErrorStatus-min(random.IntN(10), 2)))
 	}
 	return spans
 }
@@ -134,11 +146,13 @@ func (h *history) buildIndexes() {
 		arrivalOffset, rules := int(d.arrival-h.settings.GetEpochStart(epoch)), h.identity.GetEpochRules(h.settings, epoch)
 		d.position.Epoch, d.position.Ordinal = epoch, uint32(arrivalOffset*(summary.MaxOrdinal/1000))
 		d.links = slices.DeleteFunc(d.links, func(target model.TraceID) bool { return target == d.id })
+		rules.IsVersion5 = d.arrival < h.version6From
 		batch.Reset(rules)
 		batch.SetService([]byte(d.service))
 		for _, span := range d.spans {
-			*batch.AddSpan(&d.id, uint64(d.rootDuration)) = span
+			*batch.AddSpan(&d.id, uint64(d.duration)) = span
 		}
+		batch.AddMatches(d.matches)
 		for _, target := range d.links {
 			batch.AddLink(d.id, target)
 		}
@@ -190,6 +204,7 @@ func (h *history) getEnd() model.Time {
 type intervalTotals struct {
 	Claims    map[model.Fingerprint]model.Claim
 	Late      map[string]model.LateCount
+	Matches   map[model.TraceKey]uint32
 	SpanCount uint64
 }
 
@@ -198,7 +213,10 @@ type totals map[model.Time]*intervalTotals
 
 func (t totals) addReport(report *model.Report) {
 	total := cmp.Or(t[report.Range.From],
-		&intervalTotals{Claims: map[model.Fingerprint]model.Claim{}, Late: map[string]model.LateCount{}})
+		&intervalTotals{
+			Claims: map[model.Fingerprint]model.Claim{}, Late: map[string]model.LateCount{},
+			Matches: map[model.TraceKey]uint32{},
+		})
 	t[report.Range.From] = total
 	total.SpanCount += report.SpanCount
 	for _, claim := range report.Claims {
@@ -212,6 +230,9 @@ func (t totals) addReport(report *model.Report) {
 		sum.ErrorCount += claim.ErrorCount
 		sum.Durations.Merge(claim.Durations)
 		total.Claims[claim.Fingerprint] = sum
+	}
+	for _, match := range report.Matches {
+		total.Matches[match.Trace] += match.Mask
 	}
 	for _, late := range report.Late {
 		sum := total.Late[late.Service]
@@ -261,7 +282,7 @@ func (h *history) computeExpectation() *expectation {
 			report.Late = []model.LateCount{{Service: d.service, SpanCount: report.SpanCount, MaxLateness: lateness}}
 			report.Late[0].Lateness.Add(model.GetBinIndex(lateness), report.SpanCount)
 			for _, span := range d.spans {
-				report.Late[0].ErrorCount += uint64(convertToInt(span.HasError))
+				report.Late[0].ErrorCount += uint64(convertToInt(span.HasError()))
 			}
 			expected.lateDeliveries[d.id] = append(expected.lateDeliveries[d.id], d)
 			expected.hasLateSpans[model.TraceKey{ID: d.id, Start: (*trace)[0].arrival}] = true
@@ -279,7 +300,11 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 	key := model.TraceKey{ID: trace[0].id, Start: trace[0].arrival}
 	window, claim := Window{Start: key.Start}, model.Claim{Trace: key, TraceCount: 1}
 	var spans []summary.Span
+	match := model.Match{Trace: key}
 	for _, d := range trace {
+		if d.arrival >= h.version6From {
+			match.Mask |= d.matches
+		}
 		if !slices.Contains(window.Positions, d.position) {
 			window.Positions = append(window.Positions, d.position)
 		}
@@ -288,10 +313,10 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 			if h.identity.GetRules(key.Start) != h.identity.GetEpochRules(h.settings, d.position.Epoch).Current {
 				span.Label = span.PreviousLabel
 			}
-			if span.HasError {
+			if span.HasError() {
 				claim.ErrorCount = 1
 			}
-			span.Duration = model.EncodeDuration(d.rootDuration)
+			span.Duration = model.EncodeSpanDuration(d.duration)
 			spans = append(spans, span)
 		}
 	}
@@ -305,5 +330,9 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 	window.Fingerprint, window.IsComplete, window.SpanCount = shape.Fingerprint, shape.IsComplete, shape.SpanCount
 	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), model.TraceID.Compare))
 	e.windows[key.ID] = append(e.windows[key.ID], window)
-	e.totals.addReport(&model.Report{Range: h.settings.GetInterval(key.Start), Claims: []model.Claim{claim}})
+	report := &model.Report{Range: h.settings.GetInterval(key.Start), Claims: []model.Claim{claim}}
+	if match.Mask != 0 {
+		report.Matches = []model.Match{match}
+	}
+	e.totals.addReport(report)
 }

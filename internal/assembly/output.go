@@ -53,6 +53,7 @@ type intervalOutput struct {
 	interval  model.TimeRange
 	batches   []decisionBatch
 	late      map[summary.ServiceHash]*lateService
+	matches   []model.Match
 	spanCount uint64
 	// memorySize estimates the bytes that the value references.
 	memorySize int
@@ -60,6 +61,12 @@ type intervalOutput struct {
 
 func newIntervalOutput(interval model.TimeRange) *intervalOutput {
 	return &intervalOutput{interval: interval, memorySize: int(unsafe.Sizeof(intervalOutput{}))}
+}
+
+func (o *intervalOutput) addMatch(match model.Match) {
+	capacity := cap(o.matches)
+	o.matches = append(o.matches, match)
+	o.memorySize += (cap(o.matches) - capacity) * int(unsafe.Sizeof(match))
 }
 
 // addDecisions copies decisions.
@@ -78,9 +85,9 @@ func (o *intervalOutput) addDecisions(decisions []decision, shardCount int) {
 	o.memorySize += len(decisions)*int(unsafe.Sizeof(decision{})) + 4*shardCount
 }
 
-// addLateSpans counts the spans of the run at offset in section, which is in index.
-func (o *intervalOutput) addLateSpans(section summary.Section, offset int, lateness time.Duration, index indexKey) {
-	run, hash := summary.Run(section.Runs[offset:]), section.GetService(offset)
+// addLateSpans counts the spans of one run of id, which is in index.
+func (o *intervalOutput) addLateSpans(id *model.TraceID, spans []summary.Span, lateness time.Duration, index indexKey) {
+	hash := spans[0].Service
 	service := o.late[hash]
 	if service == nil && len(o.late) >= maxLateServices {
 		hash, service = otherServicesHash, o.late[otherServicesHash]
@@ -93,14 +100,21 @@ func (o *intervalOutput) addLateSpans(section summary.Section, offset int, laten
 		o.late[hash] = service
 		o.memorySize += lateServiceSize
 	}
-	spanCount := uint64(run.GetSpanCount())
+	spanCount := uint64(len(spans))
 	service.count.Merge(&model.LateCount{
 		SpanCount:      spanCount,
-		ErrorCount:     uint64(section.CountErrors(offset)),
+		ErrorCount:     uint64(countErrors(spans)),
 		Lateness:       model.Histogram{{Index: model.GetBinIndex(lateness), Count: spanCount}},
 		MaxLateness:    lateness,
-		SampleTraceIDs: []model.TraceID{*run.GetTraceID()},
+		SampleTraceIDs: []model.TraceID{*id},
 	})
+}
+
+func countErrors(spans []summary.Span) (errorCount int) {
+	for index := range spans {
+		errorCount += convertToInt(spans[index].HasError())
+	}
+	return errorCount
 }
 
 func (b *decisionBatch) getDecisions(shard model.Shard) []decision {

@@ -66,6 +66,7 @@ type workspace struct {
 	spans       []summary.Span
 	positions   []model.Position
 	linkTargets []model.TraceID
+	matches     uint32
 
 	hasher    fingerprint.Hasher
 	payload   []byte
@@ -191,10 +192,11 @@ func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
 	}
 }
 
-// loadTrace sets spans, positions and linkTargets to the content of a trace from groupTraces,
+// loadTrace sets spans, positions, linkTargets and matches to the content of a trace from groupTraces,
 // whose window opened at start. The epochs of the positions are relative to that of source.
 func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.Time) {
 	w.spans, w.positions, w.linkTargets = w.spans[:0], w.positions[:0], w.linkTargets[:0]
+	w.matches = 0
 	for index := int(trace.firstRun); index < int(trace.endRun); index++ {
 		// A large cohort does not stay in the cache after groupTraces.
 		grouped, ahead := w.groupedRuns[index], w.groupedRuns[min(index+prefetch.Distance, len(w.groupedRuns)-1)]
@@ -213,12 +215,14 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 			w.positions = append(w.positions, position)
 		}
 		w.spans = retained.AppendSpans(w.spans, int(grouped.offset))
+		w.matches |= run.GetMatches()
 		if start < retained.previousLabelsTo {
 			for index := firstSpan; index < len(w.spans); index++ {
 				w.spans[index].UsePreviousRules()
 			}
 		}
 	}
+	w.reconcileFormats(source, trace)
 	if len(w.linkTargets) > 1 {
 		slices.SortFunc(w.linkTargets, model.TraceID.Compare)
 		w.linkTargets = slices.Compact(w.linkTargets)
@@ -238,9 +242,5 @@ func (w *workspace) addDecision(id *model.TraceID, start model.Time, shape *fing
 	added.trace.ID, added.trace.Start = *id, start
 	added.fingerprint, added.isComplete = shape.Fingerprint, shape.IsComplete
 	added.hasExternalParent = shape.HasExternalParent
-	errorCount := 0
-	for index := range w.spans {
-		errorCount += convertToInt(w.spans[index].HasError)
-	}
-	added.hasError, added.duration = errorCount > 0, shape.Duration
+	added.hasError, added.duration = countErrors(w.spans) > 0, shape.Duration
 }

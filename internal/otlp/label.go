@@ -211,7 +211,7 @@ func (l *labeler) computeSavedLabel(terms *spanTerms, span *summary.Span) (label
 	if len(l.resource.serviceRules) > 0 {
 		nameTerm, isIgnored = l.computeNameTerm(terms.name)
 	}
-	return l.applyIgnoreRules(hashSum(sum+nameTerm), isIgnored && canIgnoreSpan(span.ParentID, span.HasError))
+	return l.applyIgnoreRules(hashSum(sum+nameTerm), isIgnored && canIgnoreSpan(span.ParentID, span.HasError()))
 }
 
 // applyIgnoreRules returns the results of computeLabel for a span whose own label hash is label.

@@ -323,9 +323,9 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	}
 	s.addServiceToBatch()
 	span := s.batch.AddSpan(&traceID, uint64(GetSpanDuration(s.startTime, s.endTime)))
-	span.ID, span.ParentID, span.HasError = decodeSpanID(s.spanID), decodeSpanID(s.parentID), s.hasError()
-	span.IsEntry, span.TimeDigest = s.isEntry(), summary.NewTimeDigest(s.startTime, s.endTime)
-	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError)
+	span.ID, span.ParentID = decodeSpanID(s.spanID), decodeSpanID(s.parentID)
+	span.Class, span.TimeDigest = s.getClass(), summary.NewTimeDigest(s.startTime, s.endTime)
+	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError())
 	var isIgnored, wasIgnored bool
 	span.Label, isIgnored = s.labelers[0].computeLabel(s.name, s.statusCode, isIgnorable)
 	if len(s.labelers) > 1 {

@@ -58,15 +58,15 @@ func TestScanSummarizesSpansAndLinks(t *testing.T) {
 
 	spans := decodeBatch(&batch)
 	require.NotEqual(t, spans[0].TimeDigest, spans[2].TimeDigest)
-	require.Equal(t, 250*time.Microsecond, spans[0].Duration.GetDuration())
-	require.Equal(t, model.NoDuration, spans[2].Duration)
+	require.Equal(t, 250*time.Microsecond, spans[0].Duration.GetCode().GetDuration())
+	require.Equal(t, model.NoDuration, spans[2].Duration.GetCode())
 	for index := range spans {
-		spans[index].Label, spans[index].TimeDigest, spans[index].Duration = 0, 0, 0
+		spans[index].Label, spans[index].TimeDigest, spans[index].Duration, spans[index].Service = 0, 0, 0, 0
 	}
 	require.Equal(t, []scannedSpan{
 		{NewTraceID(1), summary.Span{ID: 10}},
-		{NewTraceID(1), summary.Span{ID: 11, ParentID: 10, HasError: true}},
-		{NewTraceID(3), summary.Span{ID: 12, IsEntry: true}},
+		{NewTraceID(1), summary.Span{ID: 11, ParentID: 10, Class: summary.NewClass(0, summary.ErrorStatus)}},
+		{NewTraceID(3), summary.Span{ID: 12, Class: summary.ConsumerKind}},
 	}, spans)
 	var targets []model.TraceID
 	for _, run := range batch.IterateRuns() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
@@ -19,12 +20,6 @@ type spanParser struct {
 	keyFilter   keyFilter
 	valueBuffer []byte
 }
-
-// The values of Span.SpanKind for spans that receive a request or a message.
-const (
-	serverKind   = 2
-	consumerKind = 5
-)
 
 // spanFields refers to the memory of the parsed span.
 type spanFields struct {
@@ -244,7 +239,7 @@ func (p *spanParser) parseLink(data []byte) error {
 
 func (f *spanFields) hasError() bool { return f.statusCode == statusCodeError }
 
-func (f *spanFields) isEntry() bool { return f.kind == serverKind || f.kind == consumerKind }
+func (f *spanFields) getClass() summary.Class { return summary.NewClass(f.kind, f.statusCode) }
 
 // isTagKey reports whether a labeler uses the attribute key.
 func (p *spanParser) isTagKey(key []byte) bool {

@@ -35,9 +35,9 @@ type spanTemplate struct {
 // templateSummary is the part of a summary that a template decides under some rules.
 type templateSummary struct {
 	// isComplete is false if a span must be parsed, because it has links or a variable part can affect its summary.
-	isComplete        bool
-	hasError, isEntry bool
-	terms             [2]spanTerms
+	isComplete bool
+	class      summary.Class
+	terms      [2]spanTerms
 }
 
 // summarizeTemplate parses the example of definition, which replaces the current span.
@@ -46,7 +46,7 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 	if err := s.parseSpan(example); err != nil {
 		return result, err
 	}
-	result = templateSummary{isComplete: len(s.linkTargets) == 0, hasError: s.hasError(), isEntry: s.isEntry()}
+	result = templateSummary{isComplete: len(s.linkTargets) == 0, class: s.getClass()}
 	for index := range s.labelers {
 		result.isComplete = result.isComplete && len(s.labelers[index].tags) <= maxMaskedTags
 		result.terms[index] = s.labelers[index].saveSpanTerms(s.name, s.statusCode)
@@ -75,7 +75,7 @@ func (s *scanState) addTemplateSpan(
 ) {
 	s.addServiceToBatch()
 	span := s.batch.AddSpan((*model.TraceID)(traceID), uint64(GetSpanDuration(startTime, endTime)))
-	span.ID, span.ParentID, span.HasError, span.IsEntry = spanID, parentID, common.hasError, common.isEntry
+	span.ID, span.ParentID, span.Class = spanID, parentID, common.class
 	span.TimeDigest = summary.NewTimeDigest(startTime, endTime)
 	var isIgnored, wasIgnored bool
 	span.Label, isIgnored = s.labelers[0].computeSavedLabel(&common.terms[0], span)

@@ -88,8 +88,8 @@ type Hasher struct {
 	sharers []summary.Span
 }
 
-// Compute returns the shape of the trace that consists of spans, in any order. It ignores the fields
-// PreviousLabel and HasError.
+// Compute returns the shape of the trace that consists of spans, in any order. It ignores PreviousLabel
+// and Service.
 func (h *Hasher) Compute(spans []summary.Span, rules *model.IdentityRules) Shape {
 	h.createNodes(spans, rules)
 	lastRootSpan := h.resolveParents(spans)
@@ -107,7 +107,7 @@ func (h *Hasher) Compute(spans []summary.Span, rules *model.IdentityRules) Shape
 	shape.IsComplete = rootCount == 1 && orphanCount == 0
 	switch {
 	case rootCount == 1 && len(h.sharers) == 0:
-		shape.Duration = spans[lastRootSpan].Duration
+		shape.Duration = spans[lastRootSpan].Duration.GetCode()
 	case rootCount > 0:
 		shape.Duration = h.findLongestRoot(spans)
 	case orphanCount == 1:
@@ -133,7 +133,7 @@ func (d digest) getFingerprint() model.Fingerprint {
 func (h *Hasher) findLongestRoot(spans []summary.Span) (duration model.DurationCode) {
 	for index := range spans {
 		if span := &spans[index]; span.ParentID == 0 && h.nodes[*h.findSlot(span.ID)].parent == rootParent {
-			duration = duration.SelectLonger(span.Duration)
+			duration = duration.SelectLonger(span.Duration.GetCode())
 		}
 	}
 	return duration
@@ -145,14 +145,14 @@ func (h *Hasher) describeOnlyOrphan(spans []summary.Span) (duration model.Durati
 	var top *summary.Span
 	for index := range spans {
 		if span := &spans[index]; span.ParentID == span.ID || *h.findSlot(span.ParentID) == 0 {
-			top, duration = span, duration.SelectLonger(span.Duration)
+			top, duration = span, duration.SelectLonger(span.Duration.GetCode())
 		}
 	}
 	if top == nil || top.ParentID == 0 || top.ParentID == top.ID {
 		return duration, false
 	}
 	return duration, !slices.ContainsFunc(spans, func(span summary.Span) bool {
-		return span.ID == top.ID && (!span.IsEntry || span.ParentID != top.ParentID)
+		return span.ID == top.ID && (!span.IsEntry() || span.ParentID != top.ParentID)
 	})
 }
 

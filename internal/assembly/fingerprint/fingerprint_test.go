@@ -74,11 +74,11 @@ func formatCanonicalForm(spans []summary.Span, rules *model.IdentityRules) (stri
 	for _, span := range spans {
 		isOutside := labels[span.ParentID] == nil || span.ParentID == span.ID
 		if isRoot(span.ID) || hasOneOrphanOnly && isOrphan(span.ID) && isOutside {
-			shape.Duration = max(shape.Duration, span.Duration)
+			shape.Duration = max(shape.Duration, span.Duration.GetCode())
 		}
 	}
 	shape.HasExternalParent = hasOneOrphanOnly && !slices.ContainsFunc(spans, func(span summary.Span) bool {
-		return isOrphan(span.ID) && (!span.IsEntry || labels[span.ParentID] != nil || len(parents[span.ID]) > 1)
+		return isOrphan(span.ID) && (!span.IsEntry() || labels[span.ParentID] != nil || len(parents[span.ID]) > 1)
 	})
 	reached := slices.DeleteFunc(slices.Clone(rules.DurationThresholds), func(threshold time.Duration) bool {
 		return shape.Duration == model.NoDuration || threshold > shape.Duration.GetDuration()
@@ -103,8 +103,9 @@ func generateSpans(random *rand.Rand) []summary.Span {
 	for index := range spans {
 		spans[index] = summary.Span{ID: uint64(index + 1), ParentID: random.Uint64N(uint64(index + 1))}
 		spans[index].Label, spans[index].TimeDigest = random.Uint64N(3), summary.TimeDigest(random.Uint32N(2))
-		spans[index].IsEntry = spans[index].Label > 0
-		spans[index].Duration = model.EncodeDuration(time.Duration(spans[index].Label*2 + uint64(spans[index].TimeDigest)))
+		spans[index].Class = summary.NewClass([]int32{0, summary.ServerKind, summary.ConsumerKind}[spans[index].Label], 0)
+		spans[index].Duration = model.EncodeSpanDuration(time.Duration(spans[index].Label*2) +
+			time.Duration(spans[index].TimeDigest))
 		if random.IntN(4) == 0 {
 			spans[index].ID = 1 + random.Uint64N(uint64(len(spans)))
 		}

@@ -195,7 +195,9 @@ func (m *Member) GetPeer() transport.Peer {
 
 // GetEpochRules returns the identity rules for the spans that arrive in epoch.
 func (s *State) GetEpochRules(epoch model.Epoch) model.EpochRules {
-	return s.Identity.GetEpochRules(s.Settings, epoch)
+	rules := s.Identity.GetEpochRules(s.Settings, epoch)
+	rules.IsVersion5 = !s.AllowsFormat(model.FormatVersion6) || s.Settings.GetEpochStart(epoch) < s.Version6From
+	return rules
 }
 
 // GetBodyWatermark returns the oldest epoch whose requests a materializer can still fetch.

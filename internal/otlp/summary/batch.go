@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ const (
 	// maxServiceNameSize bounds the names kept for late-span counts.
 	maxServiceNameSize = 256
 	serviceHashMask    = 1<<(8*serviceHashSize) - 1
-	maxRunSize         = headerSize + serviceHashSize + maxRunSpans*(durationSize+2*idSize+digestSize+int(DualLabel))
+	// maxRunSize is that of format version 5, whose runs are larger.
+	maxRunSize = headerSize + serviceHashSize + maxRunSpans*(durationSize+2*idSize+digestSize+int(DualLabel))
 )
 
 // ServiceHash stands for a service.name in late-span counts. It is not part of flow identity.
@@ -56,8 +58,8 @@ type Batch struct {
 	openCount     int
 	openSpans     [maxRunSpans]Span
 	openDurations [maxRunSpans]time.Duration
-	// parents is the buffer of EndRun.
-	parents runParents
+	openMatches   uint32
+	isVersion5    bool
 }
 
 // Reset empties the batch for a request that is labelled under rules. It keeps the capacity.
@@ -65,6 +67,7 @@ func (b *Batch) Reset(rules model.EpochRules) {
 	b.Section, b.Services = Section{Runs: b.Runs[:0], Layout: GetLayout(rules)}, b.Services[:0]
 	b.RulesVersion, b.SpanCount, b.service, b.openCount = rules.GetVersion(), 0, 0, 0
 	b.HasIgnoreFlags, b.ArrivalDeadline, b.ServiceSizes = rules.HasIgnoreFlags(), 0, b.ServiceSizes[:0]
+	b.isVersion5, b.openMatches = rules.IsVersion5, 0
 }
 
 // SetService sets the service.name of the spans that are added next.
@@ -98,6 +101,9 @@ func (b *Batch) AddSpan(traceID *model.TraceID, durationNanos uint64) *Span {
 	return &b.openSpans[index]
 }
 
+// AddMatches records that the last added span matches the keep rules whose bits are set in mask.
+func (b *Batch) AddMatches(mask uint32) { b.openMatches |= mask }
+
 // AddLink adds both directions of a link of a span of source. A link to source itself or to the zero
 // ID joins nothing and is skipped.
 func (b *Batch) AddLink(source, target model.TraceID) {
@@ -123,96 +129,74 @@ func (b *Batch) EndRun() {
 	}
 	b.Runs = slices.Grow(b.Runs, maxRunSize)
 	run := (*[maxRunSize]byte)(b.Runs[start : start+maxRunSize])
-	parents := &b.parents
-	parents.resolve(spans, &b.openDurations)
 	*Run(run[:]).GetTraceID() = b.openTraceID
 	Run(run[:]).SetRequest(0, 0)
-	run[countsOffset] = byte(parents.outerCount<<spanCountBits + len(spans))
-	parents.writeDurations(run[:])
-
-	ids := run[Run(run[:]).getIDOffset():]
-	for index, id := range parents.outerIDs[:parents.outerCount] {
-		setWord(ids, len(spans)+index, id)
+	var codes [maxRunSpans]byte
+	var templateOffset int
+	if b.isVersion5 {
+		templateOffset = b.encodeVersion5Spans(run[:], &codes)
+	} else {
+		templateOffset = b.encodeSpans(run, &codes)
 	}
-	digests := ids[(len(spans)+parents.outerCount)*idSize:]
-	template := digests[len(spans)*digestSize:]
+	template := run[templateOffset:]
 	labels := template[serviceHashSize+len(spans):]
 	setWord(template, 0, uint64(b.service)) // The loop overwrites the bytes after serviceHashSize.
 	for index := range spans {
-		setWord(ids, index, spans[index].ID)
-		setWord(digests, index, uint64(spans[index].TimeDigest))
-		template[serviceHashSize+index] = parents.codes[index]
+		template[serviceHashSize+index] = codes[index]
 		setWord(labels, index, spans[index].Label)
 		if b.Layout == DualLabel {
 			setWord(labels, len(spans)+index, spans[index].PreviousLabel)
 		}
 	}
-	b.Runs = b.Runs[:start+maxRunSize-len(template)+b.Layout.getTemplateSize(len(spans))]
-	b.openCount = 0
+	b.Runs = b.Runs[:start+templateOffset+b.Layout.getTemplateSize(len(spans))]
+	b.openCount, b.openMatches = 0, 0
 }
 
-// runParents describes the parents of the spans of one run.
-type runParents struct {
-	codes      [maxRunSpans]byte
-	outerCount int
-	outerIDs   [maxRunSpans]uint64
-	// durations has that of the first root, and then of the longest child of each outer parent. Negative means none.
-	durations [1 + maxRunSpans]time.Duration
-	hasRoot   bool
-}
-
-// resolve replaces the content of p.
-func (p *runParents) resolve(spans []Span, durations *[maxRunSpans]time.Duration) {
-	p.outerCount, p.hasRoot, p.durations[0] = 0, false, 0
+// encodeSpans writes the open run from its counts up to its template, and returns the offset of that. It sets the
+// template's codes.
+func (b *Batch) encodeSpans(run *[maxRunSize]byte, codes *[maxRunSpans]byte) (offset int) {
+	spans, ids := b.openSpans[:b.openCount], run[headerSize:]
 	for index := range spans {
-		span, code := &spans[index], -1
-		for candidate := range spans {
-			if spans[candidate].ID == span.ParentID {
-				code = candidate
+		setWord(ids, index, spans[index].ID)
+	}
+	idCount := len(spans)
+	for index := range spans {
+		parentID, parentNumber := spans[index].ParentID, 0
+		for candidate := range idCount {
+			if getWord(ids, candidate) == parentID {
+				parentNumber = candidate + 1
 			}
 		}
-		switch {
-		case span.ParentID == 0 && !p.hasRoot:
-			code, p.hasRoot, p.durations[0] = 0, true, durations[index]
-		case code < 0 || span.ParentID == span.ID:
-			code = hasParentFlag | (len(spans) + p.addOuterChild(span.ParentID, durations[index]))
-		default:
-			code |= hasParentFlag
+		if parentNumber == 0 && parentID != 0 {
+			setWord(ids, idCount, parentID)
+			idCount++
+			parentNumber = idCount
 		}
-		if span.HasError {
-			code |= errorFlag
-		}
-		if span.IsEntry {
-			code |= entryFlag
-		}
-		p.codes[index] = byte(code)
+		codes[index] = byte(spans[index].Class&kindMask)<<parentBits | byte(parentNumber)
 	}
+	run[countsOffset], run[flagsOffset] = byte((idCount-len(spans))<<spanCountBits+len(spans)), version6Flag
+	offset = headerSize + idCount*idSize
+	var ignored uint32
+	for index := range spans {
+		span := &spans[index]
+		word := uint64(span.Class>>kindBits)<<statusShift | uint64(span.TimeDigest)&(1<<digestBits-1) |
+			uint64(model.EncodeSpanDuration(b.openDurations[index]))<<digestBits
+		binary.LittleEndian.PutUint64(run[offset:], word)
+		offset += timesSize
+		ignored |= uint32(span.TimeDigest>>ignoreShift) << (2 * index)
+	}
+	if ignored != 0 && b.HasIgnoreFlags {
+		offset = writeOption(run, offset, ignoreOption, ignored)
+	}
+	if b.openMatches != 0 {
+		offset = writeOption(run, offset, matchesOption, b.openMatches)
+	}
+	return offset
 }
 
-// addOuterChild returns the index of parentID among the outer parents.
-func (p *runParents) addOuterChild(parentID uint64, duration time.Duration) int {
-	index := slices.Index(p.outerIDs[:p.outerCount], parentID)
-	if index < 0 || parentID == 0 {
-		index = p.outerCount
-		p.outerIDs[index], p.durations[1+index] = parentID, -1
-		p.outerCount++
-	}
-	p.durations[1+index] = max(p.durations[1+index], duration)
-	return index
-}
-
-// writeDurations writes the duration slots and rootSlotFlag. The flags need a slot even in a parent cycle.
-func (p *runParents) writeDurations(run Run) {
-	durations, flags := p.durations[1:1+p.outerCount], byte(0)
-	if p.hasRoot || p.outerCount == 0 {
-		durations, flags = p.durations[:1+p.outerCount], rootSlotFlag
-	}
-	for slot, duration := range durations {
-		code := model.NoDuration
-		if duration >= 0 {
-			code = model.EncodeDuration(duration)
-		}
-		run.setDuration(slot, code)
-	}
-	run[flagsOffset] |= flags
+// writeOption writes the optional field that flag marks, and returns the offset after it.
+func writeOption(run *[maxRunSize]byte, offset int, flag byte, value uint32) int {
+	run[flagsOffset] |= flag
+	binary.LittleEndian.PutUint32(run[offset:], value)
+	return offset + optionSize
 }

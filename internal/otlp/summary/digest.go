@@ -8,13 +8,15 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// TimeDigest is a hash of a span's start and end times. If the epoch's rules have model.EpochRules.HasIgnoreFlags,
-// those flags replace its highest two bits, because a summary has no spare bit.
+// TimeDigest is a hash of a span's start and end times. A run keeps digestBits of it, and a decoded span has its
+// duration above those. If the epoch's rules have model.EpochRules.HasIgnoreFlags, the highest two bits are those flags.
 type TimeDigest uint64
+
+const ignoreShift = 62
 
 // A flag is set if the current or the previous rules ignore the span.
 const (
-	ignoreFlag TimeDigest = 1 << (62 + iota)
+	ignoreFlag TimeDigest = 1 << (ignoreShift + iota)
 	previousIgnoreFlag
 	ignoreFlags = ignoreFlag | previousIgnoreFlag
 )

@@ -7,19 +7,14 @@ import (
 )
 
 // IterateLabels yields the ID and the current label of each span of a run of kind Spans. All spans that a name rule
-// ignores have model.IgnoredLabel, unless their ID is in parentIDs.
+// ignores have model.IgnoredLabel, unless their ID is in parentIDs. It must follow EndRun.
 func (b *Batch) IterateLabels(offset int, parentIDs map[uint64]bool) iter.Seq2[uint64, uint64] {
 	return func(yield func(id, label uint64) bool) {
-		run := Run(b.Runs[offset:])
-		count := run.GetSpanCount()
-		ids, labels := run[run.getIDOffset():], b.getTemplate(offset)[serviceHashSize+count:]
-		digests := run[run.getTemplateOffset()-count*digestSize:]
-		for index := range count {
-			label := getWord(labels, index)
-			if b.HasIgnoreFlags && TimeDigest(getWord(digests, index))&ignoreFlag != 0 && !parentIDs[getWord(ids, index)] {
-				label = model.IgnoredLabel
+		for _, span := range b.AppendSpans(b.openSpans[:0], offset) {
+			if b.HasIgnoreFlags && span.TimeDigest&ignoreFlag != 0 && !parentIDs[span.ID] {
+				span.Label = model.IgnoredLabel
 			}
-			if !yield(getWord(ids, index), label) {
+			if !yield(span.ID, span.Label) {
 				return
 			}
 		}

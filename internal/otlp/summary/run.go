@@ -4,18 +4,17 @@
 // one end of a link. Its template is the part that recurs in other traces of the same flow, so a run
 // may refer to that of an earlier one. Integers are little-endian.
 //
-//	run:      header | durations (3 each) | span IDs, then the outer parent IDs (8 each) |
-//	          time digests (8 each) | template, or the distance back to an equal one (2)
-//	link:     header | zero (1) | trace ID at the other end (16)
+//	run:      header | span IDs, then the outer parent IDs (8 each) | times (6 each) |
+//	          ignore flags (4, optional) | matches (4, optional) | template, or the distance back to an equal one (2)
+//	link:     header | trace ID at the other end (16)
 //	header:   trace ID (16) | sequencedFlag + ordinal<<10 + arrival offset (4) |
-//	          outer parent count<<4 + span count, or the Kind of a link (1)
-//	template: service hash (6) | parent codes (1 each) | labels (8 each) |
+//	          outer parent count<<4 + span count, or the Kind of a link (1) | flags (1)
+//	times:    status code<<46 + model.SpanDuration<<24 + 24 bits of the TimeDigest
+//	template: service hash (6) | span kind<<5 + parent number (1 each) | labels (8 each) |
 //	          previous labels (8 each, DualLabel only)
 //
-// An outer parent is one that is not another span of the run, so that its children may be orphans. Only they and
-// the roots can give a trace its duration. A run therefore has a duration slot for its first root, and one for
-// the longest child of each outer parent. A further root has the outer parent zero. A slot is big-endian, and
-// the high bits of the first are sharedTemplateFlag and rootSlotFlag.
+// An outer parent is one that is not a span of the run. A parent number is zero for a root, and otherwise one more than
+// an index among the run's IDs. A run without version6Flag has the layout of version5.go.
 package summary
 
 import (
@@ -31,12 +30,11 @@ const (
 	requestOffset = 16
 	countsOffset  = 20
 	flagsOffset   = 21
-	// headerSize includes the byte at flagsOffset.
-	headerSize = 22
+	headerSize    = 22
 
-	durationSize    = 3
 	idSize          = 8
-	digestSize      = 8
+	timesSize       = 6
+	optionSize      = 4
 	labelSize       = 8
 	serviceHashSize = 6
 	distanceSize    = 2
@@ -46,13 +44,14 @@ const (
 	spanCountBits      = 4
 	maxRunSpans        = 1<<spanCountBits - 1
 	sharedTemplateFlag = 0x80
-	rootSlotFlag       = 0x40
+	version6Flag       = 0x20
+	// These flags mark the optional fields.
+	ignoreOption  = 2 * optionSize
+	matchesOption = optionSize
 
-	// A parent code is the index of the parent among the run's IDs, plus flags.
-	parentIndexMask = 0x1f
-	entryFlag       = 0x20
-	hasParentFlag   = 0x40
-	errorFlag       = 0x80
+	parentBits  = 5
+	digestBits  = 24
+	statusShift = digestBits + model.SpanDurationBits
 
 	// MaxOrdinal is the highest request ordinal that a run can hold.
 	MaxOrdinal    = 1<<(31-arrivalBits) - 1
@@ -97,13 +96,10 @@ type Span struct {
 	Label         uint64
 	PreviousLabel uint64
 	TimeDigest    TimeDigest
-	// Duration is that of the run's longest span with this ParentID, or of the span itself for a root. It is
-	// arbitrary if the parent is another span of the run. A Batch ignores it.
-	Duration model.DurationCode
-	// HasError is true if the status code is ERROR.
-	HasError bool
-	// IsEntry is true if the span kind is server or consumer.
-	IsEntry bool
+	// A Batch ignores Service and Duration. For a run of format version 5, see decodeVersion5Spans.
+	Service  ServiceHash
+	Duration model.SpanDuration
+	Class
 }
 
 // Run is encoded data that starts with a run. It may extend past the end of that run.
@@ -151,8 +147,13 @@ func (r Run) GetSpanCount() int { return int(r[countsOffset] & maxRunSpans) }
 // GetLinkedTraceID returns the target of an OutgoingLink or the source of an IncomingLink.
 func (r Run) GetLinkedTraceID() model.TraceID { return model.TraceID(r[headerSize:]) }
 
-// TrimTemplate returns the part of a run of kind Spans that precedes its template.
-func (r Run) TrimTemplate() []byte { return r[:r.getTemplateOffset()] }
+// GetMatches returns the result of Batch.AddMatches for a run of kind Spans.
+func (r Run) GetMatches() uint32 {
+	if r[flagsOffset]&(version6Flag|matchesOption) != version6Flag|matchesOption {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(r[r.getTemplateOffset()-optionSize:])
+}
 
 // getSize returns the run's length in bytes.
 func (r Run) getSize(layout Layout) int {
@@ -163,31 +164,30 @@ func (r Run) getSize(layout Layout) int {
 	return r.getTemplateOffset() + templateSize + r.getSharedMask()&(distanceSize-templateSize)
 }
 
+func (r Run) isVersion5() bool { return r[flagsOffset]&version6Flag == 0 }
+
 // getTemplateOffset returns the offset of the template or of its distance.
 func (r Run) getTemplateOffset() int {
-	return r.getIDOffset() + r.GetSpanCount()*(idSize+digestSize) + r.getParentCount()*idSize
+	if r.isVersion5() {
+		return r.getVersion5TemplateOffset()
+	}
+	return r.getOptionsOffset() + int(r[flagsOffset]&matchesOption+r[flagsOffset]&ignoreOption/2)
 }
 
-// getIDOffset returns the offset of the first span ID.
-func (r Run) getIDOffset() int {
-	return flagsOffset + (r.getRootSlotCount()+r.getParentCount())*durationSize
+// getOptionsOffset returns the offset after the times.
+func (r Run) getOptionsOffset() int {
+	return headerSize + r.GetSpanCount()*(idSize+timesSize) + r.getParentCount()*idSize
 }
 
 // getParentCount returns the number of outer parents.
 func (r Run) getParentCount() int { return int(r[countsOffset] >> spanCountBits) }
 
-// getRootSlotCount returns 1 if the first duration slot is for a root, and otherwise 0.
-func (r Run) getRootSlotCount() int { return int(r[flagsOffset] / rootSlotFlag & 1) }
-
-func (r Run) getDuration(slot int) model.DurationCode {
-	word := binary.BigEndian.Uint32(r[flagsOffset-1+slot*durationSize:])
-	return model.DurationCode(word & (1<<model.DurationCodeBits - 1))
-}
-
-// setDuration clears the flags if slot is zero.
-func (r Run) setDuration(slot int, code model.DurationCode) {
-	field := r[flagsOffset+slot*durationSize:][:durationSize]
-	field[0], field[1], field[2] = byte(code>>16), byte(code>>8), byte(code)
+// getIgnoreFlags returns two bits for each span, which are those of its TimeDigest.
+func (r Run) getIgnoreFlags() uint32 {
+	if r[flagsOffset]&ignoreOption == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(r[r.getOptionsOffset():])
 }
 
 // getSharedMask returns -1 if the run refers to an earlier template, and otherwise 0. A branch on
@@ -236,34 +236,42 @@ func (s Section) GetService(offset int) ServiceHash {
 	return ServiceHash(binary.LittleEndian.Uint64(s.getTemplate(offset))) & serviceHashMask
 }
 
-// CountErrors returns the number of spans whose status code is ERROR in a run of kind Spans.
-func (s Section) CountErrors(offset int) (errorCount int) {
-	for _, code := range s.getTemplate(offset)[serviceHashSize:][:Run(s.Runs[offset:]).GetSpanCount()] {
-		errorCount += int(code / errorFlag)
-	}
-	return errorCount
-}
-
 // AppendSpans decodes a run of kind Spans and appends its spans to spans.
 func (s Section) AppendSpans(spans []Span, offset int) []Span {
 	run, template := Run(s.Runs[offset:]), s.getTemplate(offset)
 	start, count := len(spans), run.GetSpanCount()
 	spans = slices.Grow(spans, count)[:start+count]
-	digests, labels := run[run.getTemplateOffset()-count*digestSize:], template[serviceHashSize+count:]
-	ids, added, slotBias := run[run.getIDOffset():], spans[start:], run.getRootSlotCount()-count
+	added, labels := spans[start:], template[serviceHashSize+count:]
+	service := ServiceHash(getWord(template, 0)) & serviceHashMask
 	for index := range added {
-		span, code := &added[index], template[serviceHashSize+index]
-		span.ID = getWord(ids, index)
-		span.ParentID = getWord(ids, int(code&parentIndexMask)) * uint64(code/hasParentFlag&1)
-		span.Label, span.PreviousLabel = getWord(labels, index), 0
-		span.TimeDigest = TimeDigest(getWord(digests, index))
-		span.Duration = run.getDuration(max(int(code&parentIndexMask)+slotBias, 0))
-		span.HasError, span.IsEntry = code&errorFlag != 0, code&entryFlag != 0
+		span := &added[index]
+		span.Service, span.Label, span.PreviousLabel = service, getWord(labels, index), 0
 		if s.Layout == DualLabel {
 			span.PreviousLabel = getWord(labels, count+index)
 		}
 	}
+	if run.isVersion5() {
+		run.decodeVersion5Spans(added, template[serviceHashSize:])
+	} else {
+		run.decodeSpans(added, template[serviceHashSize:])
+	}
 	return spans
+}
+
+// decodeSpans sets the fields of spans other than the service and the labels. codes is that part of the template.
+func (r Run) decodeSpans(spans []Span, codes []byte) {
+	// The word before the first ID stands for the parent number zero. A template or a distance follows the times.
+	ids, times := r[headerSize-idSize:], r[r.getOptionsOffset()-len(spans)*timesSize:]
+	ignored := r.getIgnoreFlags()
+	for index := range spans {
+		span, code, word := &spans[index], codes[index], binary.LittleEndian.Uint64(times[index*timesSize:])
+		parentNumber := int(code & (1<<parentBits - 1))
+		span.ID, span.ParentID = getWord(ids, 1+index), getWord(ids, parentNumber)&uint64(-parentNumber>>63)
+		span.TimeDigest = TimeDigest(word&(1<<statusShift-1) | uint64(ignored)<<ignoreShift)
+		span.Duration = model.SpanDuration(word >> digestBits & (1<<model.SpanDurationBits - 1))
+		span.Class = Class(word>>statusShift&3)<<kindBits | Class(code>>parentBits)
+		ignored >>= 2
+	}
 }
 
 // getWord returns an element of an array of 64-bit integers.

@@ -26,11 +26,35 @@ func decodeSection(section Section) (spans []decodedSpan) {
 			continue
 		}
 		for _, span := range section.AppendSpans(nil, offset) {
-			span.Duration = model.NoDuration
+			if run.isVersion5() {
+				span.Duration = 0
+			}
+			span.Service ^= section.GetService(offset)
 			spans = append(spans, decodedSpan{span, *run.GetTraceID(), section.GetService(offset)})
 		}
 	}
 	return spans
+}
+
+// getDecodedForm returns what decodeSection gives for a span of batch.
+func getDecodedForm(span Span, duration time.Duration, batch *Batch) Span {
+	if batch.isVersion5 {
+		kind, statusCode := int32(0), int32(0)
+		if span.IsEntry() {
+			kind = ServerKind
+		}
+		if span.HasError() {
+			statusCode = ErrorStatus
+		}
+		span.Class = NewClass(kind, statusCode)
+		return span
+	}
+	if !batch.HasIgnoreFlags {
+		span.SetIgnoreFlags(false, false)
+	}
+	span.Duration = model.EncodeSpanDuration(duration)
+	span.TimeDigest = span.TimeDigest&(ignoreFlags|(1<<digestBits-1)) | TimeDigest(span.Duration)<<digestBits
+	return span
 }
 
 // fillBatch adds runs with few distinct IDs and labels, so that parents are found and templates recur.
@@ -42,12 +66,15 @@ func fillBatch(batch *Batch, random *rand.Rand) (spans []decodedSpan) {
 		for range 1 + random.IntN(1<<random.IntN(6)) {
 			span := Span{
 				ID: 1 + random.Uint64N(idCount), ParentID: random.Uint64N(idCount), Label: -random.Uint64N(2),
-				TimeDigest: TimeDigest(random.Uint64()), HasError: random.IntN(9) == 0, IsEntry: random.IntN(9) == 0,
+				TimeDigest: TimeDigest(random.Uint64()), Class: NewClass(random.Int32N(6), random.Int32N(3)),
 			}
 			if batch.Layout == DualLabel {
 				span.PreviousLabel = random.Uint64N(2)
 			}
-			*batch.AddSpan(&traceID, random.Uint64()>>random.IntN(64)) = span
+			duration := random.Uint64() >> random.IntN(64)
+			*batch.AddSpan(&traceID, duration) = span
+			batch.AddMatches(random.Uint32N(9) / 8)
+			span = getDecodedForm(span, time.Duration(duration), batch)
 			batch.AddLink(traceID, model.TraceID{byte(random.IntN(20) / 19)})
 			spans = append(spans, decodedSpan{span, traceID, service.Hash})
 		}
@@ -60,8 +87,8 @@ func TestEachSectionDecodesToItsSpansWithoutTheOthers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var writer SectionWriter
 	var unsharedSize int
-	for _, layout := range slices.Repeat([]Layout{SingleLabel, SingleLabel, DualLabel}, 4) {
-		batch := Batch{Section: Section{Layout: layout}}
+	for index, layout := range slices.Repeat([]Layout{SingleLabel, SingleLabel, DualLabel}, 4) {
+		batch := Batch{Section: Section{Layout: layout}, isVersion5: index%4 == 0, HasIgnoreFlags: index%2 == 1}
 		expected, start := fillBatch(&batch, random), len(writer.Output)
 		require.True(t, slices.Equal(expected, decodeSection(batch.Section)))
 		writer.BeginSection()
@@ -98,6 +125,7 @@ func encodeFields(fields ...any) (encoded []byte) {
 
 func TestVersion3RunsKeepEveryField(t *testing.T) {
 	first, second := model.TraceID{1}, model.TraceID{2}
+	failed := NewClass(0, ErrorStatus)
 	template := encodeFields([6]byte{7}, []byte{errorFlag, hasParentFlag + 2}, []uint64{101, 102})
 	link := encodeFields(first, uint32(0), OutgoingLink, byte(0), second)
 	sharingRun := encodeFields(second, uint32(0), []byte{0x12, sharedTemplateFlag + 19}, []uint64{4, 5, 6, 10, 11})
@@ -108,17 +136,17 @@ func TestVersion3RunsKeepEveryField(t *testing.T) {
 	reader.ConvertVersion3Section(encoded, SingleLabel)
 	section := Section{reader.Output, SingleLabel}
 	require.Equal(t, []decodedSpan{
-		{Span{ID: 1, Label: 101, TimeDigest: 8, HasError: true}, first, 7},
+		{Span{ID: 1, Label: 101, TimeDigest: 8, Class: failed}, first, 7},
 		{Span{ID: 2, ParentID: 3, Label: 102, TimeDigest: 9}, first, 7},
-		{Span{ID: 4, Label: 101, TimeDigest: 10, HasError: true}, second, 7},
+		{Span{ID: 4, Label: 101, TimeDigest: 10, Class: failed}, second, 7},
 		{Span{ID: 5, ParentID: 6, Label: 102, TimeDigest: 11}, second, 7},
 	}, decodeSection(section))
 	require.Equal(t, []model.DurationCode{model.EncodeCoarseBin(39), model.NoDuration}, listDurations(section, 0))
 
-	batch := Batch{Section: Section{Layout: SingleLabel}, service: 7}
+	batch := Batch{Section: Section{Layout: SingleLabel}, service: 7, isVersion5: true}
 	for index, duration := range []uint64{1e9, 1e6} {
 		traceID, offset := []model.TraceID{first, second}[index], uint64(index)
-		root := Span{ID: 1 + 3*offset, Label: 101, TimeDigest: TimeDigest(8 + 2*offset), HasError: true}
+		root := Span{ID: 1 + 3*offset, Label: 101, TimeDigest: TimeDigest(8 + 2*offset), Class: failed}
 		*batch.AddSpan(&traceID, duration) = root
 		child := Span{ID: root.ID + 1, ParentID: root.ID + 2, Label: 102, TimeDigest: root.TimeDigest + 1}
 		*batch.AddSpan(&traceID, 5e9) = child
@@ -135,7 +163,7 @@ func TestVersion3RunsKeepEveryField(t *testing.T) {
 
 func listDurations(section Section, offset int) (durations []model.DurationCode) {
 	for _, span := range section.AppendSpans(nil, offset) {
-		durations = append(durations, span.Duration)
+		durations = append(durations, span.Duration.GetCode())
 	}
 	return durations
 }
@@ -143,10 +171,10 @@ func listDurations(section Section, offset int) (durations []model.DurationCode)
 func TestVersion3SectionsDecodeToTheirSpansWithoutEntryFlags(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, layout := range []Layout{SingleLabel, DualLabel} {
-		batch := Batch{Section: Section{Layout: layout}}
+		batch := Batch{Section: Section{Layout: layout}, isVersion5: true}
 		expected := fillBatch(&batch, random)
 		for index := range expected {
-			expected[index].IsEntry = false
+			expected[index].Class &^= kindMask
 		}
 		var writer, reader SectionWriter
 		for _, run := range batch.IterateRuns() {
@@ -157,8 +185,25 @@ func TestVersion3SectionsDecodeToTheirSpansWithoutEntryFlags(t *testing.T) {
 	}
 }
 
+func TestMatchesCostBytesOnlyInTheirRuns(t *testing.T) {
+	var batch Batch
+	batch.Reset(model.EpochRules{Current: &model.IdentityRules{}})
+	for index, mask := range []uint32{0, 0, 1, 1 << 31, 0, 0} {
+		*batch.AddSpan(&model.TraceID{byte(1 + index/2)}, 0) = Span{ID: uint64(1 + index)}
+		batch.AddMatches(mask)
+	}
+	batch.EndRun()
+	var masks []uint32
+	var sizes []int
+	for _, run := range batch.IterateRuns() {
+		masks, sizes = append(masks, run.GetMatches()), append(sizes, len(run))
+	}
+	require.Equal(t, []uint32{0, 1<<31 + 1, 0}, masks)
+	require.Equal(t, []int{74, 78, 74}, sizes)
+}
+
 func TestRootsAndChildrenOfOuterParentsHaveDurations(t *testing.T) {
-	batch := Batch{Section: Section{Layout: SingleLabel}}
+	batch := Batch{Section: Section{Layout: SingleLabel}, isVersion5: true}
 	for index, parentID := range []uint64{9, 0, 9, 8, 0, 6, 0} {
 		*batch.AddSpan(&model.TraceID{1}, uint64(70-index)*1e6) = Span{ID: uint64(index + 1), ParentID: parentID}
 	}

@@ -35,14 +35,45 @@ var powersOfTen = [...]int64{
 
 // EncodeDuration returns the code of duration. Negative durations count as zero.
 func EncodeDuration(duration time.Duration) DurationCode {
-	nanoseconds := max(int64(duration), 0)
+	return EncodeSpanDuration(max(duration, 0)).GetCode()
+}
+
+// SpanDuration is twice a DurationCode, plus one if rounding has shortened the duration. So it also tells whether the
+// duration is at most a bound of DurationDigits digits.
+type SpanDuration uint32
+
+// SpanDurationBits is the size of a SpanDuration.
+const SpanDurationBits = DurationCodeBits + 1
+
+// NewSpanDuration returns the shortest duration that has code.
+func NewSpanDuration(code DurationCode) SpanDuration { return SpanDuration(code << 1) }
+
+// GetCode returns the code of the duration.
+func (d SpanDuration) GetCode() DurationCode { return DurationCode(d >> 1) }
+
+// GetNanoseconds returns the middle of the durations that have the value d, a result of EncodeSpanDuration. That is
+// within 0.005% of each. It returns zero for NoDuration.
+func (d SpanDuration) GetNanoseconds() uint64 {
+	mantissa, exponent := max(d.GetCode(), firstDecimalCode).splitDecimal()
+	unit := uint64(powersOfTen[exponent])
+	return uint64(mantissa)*unit + uint64(d&1)*unit/2
+}
+
+// EncodeSpanDuration has the code NoDuration for a negative duration.
+func EncodeSpanDuration(duration time.Duration) SpanDuration {
+	if duration < 0 {
+		return NewSpanDuration(NoDuration)
+	}
+	nanoseconds := int64(duration)
 	// 1233/4096 is just below log10(2), so logarithm is the decimal logarithm or exceeds it by one.
 	logarithm := bits.Len64(uint64(nanoseconds)) * 1233 >> 12
 	if nanoseconds < powersOfTen[logarithm] {
 		logarithm--
 	}
 	exponent := max(logarithm+1-DurationDigits, 0)
-	return DurationCode(firstDecimalCode + int64(exponent)*codesPerDecade + nanoseconds/powersOfTen[exponent])
+	unit := uint64(powersOfTen[exponent])
+	code := firstDecimalCode + uint64(exponent)*codesPerDecade + uint64(nanoseconds)/unit
+	return SpanDuration(code<<1 | -(uint64(nanoseconds)%unit)>>63)
 }
 
 // splitDecimal returns the mantissa and the exponent of a code from firstDecimalCode on.

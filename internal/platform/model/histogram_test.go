@@ -41,6 +41,16 @@ func TestDurationCodesKeepFiveDigits(t *testing.T) {
 	}
 }
 
+func TestSpanDurationsCompareExactlyWithBoundsOfFiveDigits(t *testing.T) {
+	for _, duration := range listDurations() {
+		decoded := model.EncodeSpanDuration(duration).GetNanoseconds()
+		bound := model.EncodeDuration(duration).GetDuration()
+		require.Equal(t, duration <= bound, decoded <= uint64(bound), duration)
+		require.InDelta(t, float64(duration), float64(decoded), float64(duration)*5.001e-5)
+	}
+	require.Zero(t, model.EncodeSpanDuration(-1).GetNanoseconds())
+}
+
 func TestHistogramBinsContainTheirDurationsWithinTenPercent(t *testing.T) {
 	for _, duration := range listDurations() {
 		index := model.GetBinIndex(duration)

@@ -51,6 +51,8 @@ type EpochRules struct {
 	Current *IdentityRules
 	// Previous is nil unless a trace that opened before Current.From can be open in the epoch.
 	Previous *IdentityRules
+	// IsVersion5 selects the summaries of format version 5.
+	IsVersion5 bool
 }
 
 // GetDefaultTagKeys returns the tag_keys setting of a new cluster.
@@ -153,6 +155,9 @@ func (r EpochRules) GetVersion() uint64 {
 	version := uint64(r.Current.From) << 1
 	if r.Previous != nil {
 		version |= 1
+	}
+	if !r.IsVersion5 {
+		version |= 1 << 63
 	}
 	return version
 }

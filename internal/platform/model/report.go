@@ -25,6 +25,16 @@ type Report struct {
 	// SpanCount counts the spans that arrived in Range, with late spans and copies, in those of Partitions whose index
 	// modulo the shard count is this shard.
 	SpanCount uint64
+	// Matches covers the traces whose windows opened in Range, in the same partitions as SpanCount. Those of one
+	// partition are in the order of their starts.
+	Matches []Match
+}
+
+// Match is a closed trace that keep rules select.
+type Match struct {
+	Trace TraceKey
+	// Mask has a bit for each rule that an in-window span matches.
+	Mask uint32
 }
 
 // Claim asks the registry to store Trace, unless an earlier claim of the bucket has won.
@@ -55,7 +65,9 @@ type LateCount struct {
 }
 
 // IsEmpty reports whether r has no content.
-func (r *Report) IsEmpty() bool { return len(r.Claims) == 0 && len(r.Late) == 0 && r.SpanCount == 0 }
+func (r *Report) IsEmpty() bool {
+	return len(r.Claims) == 0 && len(r.Late) == 0 && r.SpanCount == 0 && len(r.Matches) == 0
+}
 
 // Merge adds the spans of other to c. It does not change c.Service.
 func (c *LateCount) Merge(other *LateCount) {

@@ -79,8 +79,9 @@ func buildRecord(t testing.TB, spans []span, rules *model.IdentityRules) *record
 	var summaries []summary.Span
 	for index, described := range descriptions {
 		summaries = append(summaries, summary.Span{
-			ID: described.ID, ParentID: described.ParentID, Label: described.Label, IsEntry: spans[index].kind == server,
-			Duration:   model.EncodeDuration(spans[index].length),
+			ID: described.ID, ParentID: described.ParentID, Label: described.Label,
+			Class:      summary.NewClass(int32(spans[index].kind), 0),
+			Duration:   model.EncodeSpanDuration(spans[index].length),
 			TimeDigest: summary.NewTimeDigest(described.StartTime, described.EndTime),
 		})
 		summaries[index].SetIgnoreFlags(described.IsIgnored, false)
