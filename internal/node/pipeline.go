@@ -93,7 +93,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	}
 	p.materializer = materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
-		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		ObserveKeptBytes: p.usage.RecordKeptBytes,
+		Registry:         p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
 		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor, Disk: n.Host.Disk, ScratchDirectory: n.getPath("scratch"),
 		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,

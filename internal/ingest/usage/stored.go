@@ -97,3 +97,10 @@ func (m *Meter) RecordStoredTrace(
 		owner.usage[quota.NewStoredBytes] += weight * float64(size)
 	}
 }
+
+// RecordKeptBytes counts size bytes of a kept trace. They are charged to no service, so a keep rule causes no limit.
+func (m *Meter) RecordKeptBytes(size int) {
+	m.stored.mutex.Lock()
+	defer m.stored.mutex.Unlock()
+	m.stored.size += size + recordOverhead
+}

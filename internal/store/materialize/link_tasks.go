@@ -44,7 +44,7 @@ func listLinkQueues(
 	var representatives []model.TraceID
 	for index, membership := range memberships {
 		queues[index] = registry.IndirectLinks
-		if header := headers[index]; membership.IsRepresentative {
+		if header := headers[index]; membership.IsRepresentative || membership.IsKept {
 			queues[index] = registry.DirectLinks
 		} else if header != nil && header.MemberCount < guaranteedGroupSize {
 			indexes, members = append(indexes, index), append(members, membership.Member)

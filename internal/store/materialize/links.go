@@ -87,7 +87,7 @@ func (l *linkWorker) runStep(ctx context.Context) error {
 	err := l.shard.WaitUntil(waitContext, func(state *registry.ShardState) bool {
 		heads := &state.QueueHeads
 		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
-			heads[registry.LargeRepresentatives])
+			heads[registry.LargeRepresentatives], heads[registry.KeptRepresentatives])
 		// A backlog of incomplete shapes must not delay the groups of complete flows.
 		if target = l.getTarget(state); target <= l.cursor {
 			head = min(head, heads[registry.IncompleteRepresentatives])
@@ -132,7 +132,8 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 			return remaining > 0
 		}
 		isFrontier = takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
-		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) {
+		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) &&
+			takeTasks(registry.KeptRepresentatives) {
 			takeTasks(registry.IncompleteRepresentatives)
 		}
 	})

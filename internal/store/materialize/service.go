@@ -1,9 +1,9 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
-// Nine independent workers run on the leader of each shard: for the claims of complete flows, for incomplete shapes,
-// for links, for the claims of large traces, for the shape index, for the verdicts on new flows, for late marks, for
-// merging segments and for retention.
-// The first three each use a fetcher that the node's shards share. A large group or trace therefore never delays
+// Ten independent workers run on the leader of each shard: for the claims of complete flows, for incomplete shapes, for
+// links, for kept traces, for the claims of large traces, for the shape index, for the verdicts on new flows, for
+// late marks, for merging segments and for retention.
+// The first four each use a fetcher that the node's shards share. A large group or trace therefore never delays
 // another representative. A worker keeps nothing that it cannot read from the shard, so it handles an error, or a
 // change of leader, by starting again.
 //
@@ -93,6 +93,8 @@ type Config struct {
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except for a representative.
 	// mayBePartial is true only for a marked record that has one part.
 	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool)
+	// ObserveKeptBytes, unless nil, replaces ObserveTrace for a trace that only kept records need.
+	ObserveKeptBytes func(size int)
 	// FlushExport, unless nil, waits until the traces of the buckets of shard before expiringBefore are exported.
 	FlushExport func(ctx context.Context, shard model.Shard, expiringBefore model.Time) error
 	Gate        *priority.Gate
@@ -111,7 +113,7 @@ type Service struct {
 	subsetFlows    prometheus.Counter
 	traversalSizes prometheus.Histogram
 
-	completeFetcher, incompleteFetcher, linkFetcher *fetcher
+	completeFetcher, incompleteFetcher, linkFetcher, keptFetcher *fetcher
 	// chunkSlots bounds the chunks of large traces in memory.
 	chunkSlots    *semaphore.Weighted
 	ledShardCount atomic.Int32
@@ -141,7 +143,7 @@ func New(config Config) *Service {
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
-	s.linkFetcher = newFetcher(s, true)
+	s.linkFetcher, s.keptFetcher = newFetcher(s, true), newFetcher(s, true)
 	if config.Transport != nil {
 		rejectionsMethod.Handle(config.Transport, s.handleRejections)
 	}
@@ -151,7 +153,7 @@ func New(config Config) *Service {
 // Run works on each shard while this node leads it. It returns nil after ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
-	for _, f := range []*fetcher{s.completeFetcher, s.incompleteFetcher, s.linkFetcher} {
+	for _, f := range []*fetcher{s.completeFetcher, s.incompleteFetcher, s.linkFetcher, s.keptFetcher} {
 		goroutines.Go(func() { f.runJobs(ctx) })
 	}
 	for id, shard := range s.config.Registry.ListShards() {
@@ -195,6 +197,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, registry.CompleteClaims) })
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
 	startWorker("large", func(ctx context.Context) error { return w.runClaims(ctx, registry.LargeClaims) })
+	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
 	startWorker("shape index", w.runShapeIndex)
 	startWorker("novelty", w.runNovelty)

@@ -63,7 +63,9 @@ func (m *traceMerger) observeChunk(data []byte, isFirst, mayBePartial bool) {
 	if m.needsShape {
 		fingerprint = m.source.Fingerprint
 	}
-	if m.config.ObserveTrace != nil {
+	if m.source.isOnlyKept && m.config.ObserveKeptBytes != nil {
+		m.config.ObserveKeptBytes(len(data))
+	} else if m.config.ObserveTrace != nil {
 		m.config.ObserveTrace(fingerprint, m.source.Start, data, isFirst, mayBePartial)
 	}
 }

@@ -13,6 +13,8 @@ import (
 type window struct {
 	id model.TraceID
 	*assembly.Window
+	// isOnlyKept is true if no flow's record needs the window, so that no service is charged for it.
+	isOnlyKept bool
 }
 
 func (w window) getKey() model.TraceKey { return model.TraceKey{ID: w.id, Start: w.Start} }

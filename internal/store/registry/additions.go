@@ -31,7 +31,9 @@ func (s *Snapshot) listAdditions(from uint64) (additions []Addition) {
 		records[index] = addition.Member.Record
 	}
 	for index, header := range s.GetHeaders(records) {
-		additions[index].IsRepresentative = header != nil && header.Representative == additions[index].Member.Trace
+		if added := &additions[index]; header != nil && header.Representative == added.Member.Trace {
+			added.IsRepresentative, added.IsKept = s.getRoles(added.Member.Record)
+		}
 	}
 	return additions
 }

@@ -32,6 +32,9 @@ const (
 	exportProgressCommand
 	registerPacksCommand
 	judgeCommand
+	pinCommand
+	pinLateCommand
+	commandKindEnd
 )
 
 var errMalformed = errors.New("registry value is truncated or malformed")

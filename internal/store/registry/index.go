@@ -115,9 +115,10 @@ func (s *Snapshot) LookupTraces(ids []model.TraceID) []Placements {
 			s.recordError(segment.ErrDamaged)
 			return results
 		}
+		isRepresentative, isKept := s.getRoles(records[index])
 		addPlacement(representatives[index].idIndex, placement{location: header.location, Membership: Membership{
 			Member:           Member{Record: records[index], Trace: header.Representative},
-			IsRepresentative: true, StoredAt: header.StoredAt,
+			IsRepresentative: isRepresentative, IsKept: isKept, StoredAt: header.StoredAt,
 		}})
 	}
 	slices.SortFunc(listed, func(a, b match) int { return cmp.Compare(a.entry, b.entry) })
@@ -188,7 +189,7 @@ func (s *Snapshot) findTraces(ids []model.TraceID) (memberships []Membership) {
 			if index > 0 && p.Member.Trace != placements[index-1].Member.Trace {
 				linkedCount = 0
 			}
-			if p.IsRepresentative || p.Member.Record.IsProvisional() {
+			if p.IsRepresentative || p.IsKept || p.Member.Record.IsProvisional() {
 				memberships = append(memberships, p.Membership)
 			} else if linkedCount < maxFoundGroups {
 				memberships, linkedCount = append(memberships, p.Membership), linkedCount+1

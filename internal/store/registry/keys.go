@@ -39,6 +39,8 @@ const (
 	unfinishedPackTable table = 'P'
 	firstRecordTable    table = 'F'
 	lateSumTable        table = 'z'
+	keptLabelTable      table = 'K'
+	pinnedLateTable     table = 'L'
 )
 
 const (

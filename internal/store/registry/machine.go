@@ -91,6 +91,10 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.registerPacks)
 	case judgeCommand:
 		result = applyBody(m, body, m.applyJudgement)
+	case pinCommand:
+		result = applyBody(m, body, m.pinTrace)
+	case pinLateCommand:
+		result = applyBody(m, body, m.pinLateSpans)
 	}
 	m.advanceSealing()
 	return result, m.err
@@ -98,7 +102,7 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 
 func validateCommand(command []byte) error {
 	if len(command) < 2 || command[0] < baseVersion || command[0] > formatVersion ||
-		commandKind(command[1]) < reportCommand || commandKind(command[1]) > judgeCommand {
+		commandKind(command[1]) < reportCommand || commandKind(command[1]) >= commandKindEnd {
 		return fmt.Errorf("registry command has unknown version and kind %v; this program supports versions up to %d",
 			command[:min(len(command), 2)], formatVersion)
 	}
@@ -174,6 +178,10 @@ func (s *Snapshot) GetBucket(start model.Time) BucketSummary {
 }
 
 func (m *machine) addTotals(bucket model.Time, totals Totals) {
+	if (RecordKey{Bucket: bucket}).IsKept(m.settings) {
+		m.State.Totals.KeptCount += totals.CompleteCount + totals.IncompleteCount + totals.LinkedCount
+		return
+	}
 	m.editBucket(bucket).Totals.Add(totals)
 	m.State.Totals.Add(totals)
 }

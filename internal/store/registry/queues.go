@@ -23,6 +23,8 @@ const (
 	DeferredIndirectLinks // the same for IndirectLinks, and the tasks with AddLargeMember
 	LargeClaims           // claims of either kind whose traces do not fit in a batch
 	LargeRepresentatives
+	KeptClaims // the traces that pins and keep rules have claimed
+	KeptRepresentatives
 	queueCount
 )
 
@@ -38,7 +40,8 @@ func GetClaimQueue(isComplete bool) Queue {
 
 // HasRepresentatives reports whether q holds stored representatives that the link worker has yet to activate.
 func (q Queue) HasRepresentatives() bool {
-	return q == CompleteRepresentatives || q == IncompleteRepresentatives || q == LargeRepresentatives
+	return q == CompleteRepresentatives || q == IncompleteRepresentatives || q == LargeRepresentatives ||
+		q == KeptRepresentatives
 }
 
 // Action is what a task does with its members.
@@ -139,8 +142,8 @@ func (s *Snapshot) scanTasks(queue Queue, before model.Time, visit func(task Tas
 
 // IsActivated reports whether the link worker has begun to follow the links of header's representative.
 func (s *Snapshot) IsActivated(header *Header) bool {
-	// Large claims come from two queues, so they are not stored in the order of their anchors.
-	if header.task.Queue == LargeRepresentatives {
+	// Large claims and kept traces are not stored in the order of their anchors.
+	if header.task.Queue >= LargeRepresentatives {
 		return !s.hasRow(header.task.getKey())
 	}
 	last := s.State.LastActivated[header.task.Queue]
@@ -203,7 +206,10 @@ func (m *machine) activateTasks(ids, finished []TaskID) {
 		if !m.hasRow(id.getKey()) {
 			continue
 		}
-		if m.State.LastActivated[id.Queue] = id; !slices.Contains(finished, id.GetActivatedID()) {
+		if id.Queue != KeptRepresentatives {
+			m.State.LastActivated[id.Queue] = id
+		}
+		if !slices.Contains(finished, id.GetActivatedID()) {
 			row := decoder{data: m.getRow(id.getKey())}
 			task := Task{ID: id.GetActivatedID(), Action: Action(row.readVarint())}
 			m.recordError(row.err)
@@ -222,8 +228,8 @@ func (id TaskID) GetActivatedID() TaskID {
 // getNextID returns the ID of the task of representatives that replaces a batch of claims, of which id
 // is the first task. Both queues therefore have the same order.
 func (id TaskID) getNextID() TaskID {
-	if id.Queue == LargeClaims {
-		id.Queue = LargeRepresentatives
+	if id.Queue >= LargeClaims {
+		id.Queue += LargeRepresentatives - LargeClaims
 	} else {
 		id.Queue += CompleteRepresentatives - CompleteClaims
 	}

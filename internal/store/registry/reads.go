@@ -20,7 +20,9 @@ func (s *Snapshot) getSummary(starts model.TimeRange) *ShardSummary {
 	s.scanRows(lower, upper, func(_, value *decoder) bool {
 		var bucket BucketSummary
 		s.decodeValue(value.data, &bucket)
-		summary.Buckets = append(summary.Buckets, bucket)
+		if !(RecordKey{Bucket: bucket.Start}).IsKept(s.machine.settings) {
+			summary.Buckets = append(summary.Buckets, bucket)
+		}
 		return true
 	})
 	return summary

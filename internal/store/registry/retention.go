@@ -44,6 +44,8 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 			m.batch.DeleteRange(newKey(t).addTime(previous), newKey(t).addTime(before))
 		}
 		m.deleteRows(parentTable, model.TimeRange{From: previous, To: before})
+		m.deleteRows(pinnedLateTable, model.TimeRange{From: previous, To: before})
+		m.expireKeptLabels()
 		m.expireSegments()
 		// The groups of retained buckets may share the traces of the preceding lookback.
 		sharedFrom := before.Add(-m.settings.Lookback)

@@ -34,6 +34,8 @@ type Member struct {
 type Membership struct {
 	Member           Member
 	IsRepresentative bool
+	// IsKept takes the place of IsRepresentative in a kept record.
+	IsKept bool `cbor:",omitempty"`
 	// StoredAt is the Addition.StoredAt of Member. It is later than that of the first group if Member has no addition.
 	StoredAt model.Time
 }
@@ -151,6 +153,8 @@ type Totals struct {
 	// UnresolvedCount is the sum of Header.UnresolvedCount. It decreases when a target joins its group.
 	UnresolvedCount int64
 	TruncatedCount  uint64
+	// KeptCount counts the members of kept records, which no other field covers. It is zero in a bucket.
+	KeptCount uint64 `cbor:",omitempty"`
 }
 
 // Add adds other to t.
@@ -165,6 +169,7 @@ func (t *Totals) Add(other Totals) {
 	t.LinkedCount += other.LinkedCount
 	t.UnresolvedCount += other.UnresolvedCount
 	t.TruncatedCount += other.TruncatedCount
+	t.KeptCount += other.KeptCount
 }
 
 // BucketSummary is one shard's part of a bucket.
@@ -185,14 +190,13 @@ type ShardState struct {
 	// LinkCursor is the window start before which links are matched against the stored groups.
 	LinkCursor model.Time
 	// LinkVersion counts the applied values of LinkUpdate.
-	LinkVersion uint64
-	// QueueHeads holds the lowest Anchor in each queue, or the maximum time if the queue is empty.
-	QueueHeads     [queueCount]model.Time
+	LinkVersion    uint64
+	QueueHeads     QueueHeads
 	NextTaskNumber uint64
 	// UnjudgedFrom is the lowest anchor of a batch of first records, or zero.
 	UnjudgedFrom model.Time `cbor:",omitempty"`
-	// LastActivated holds the last task that LinkUpdate.Activated took from each queue.
-	LastActivated [queueCount]TaskID
+	// LastActivated holds the last task that LinkUpdate.Activated took from each queue but KeptRepresentatives.
+	LastActivated [version5QueueCount]TaskID
 	// ProvisionalFrom is the start of the oldest bucket that has a provisional group, or zero.
 	ProvisionalFrom model.Time `cbor:",omitempty"`
 	// ProvisionalAnchor is the highest anchor with which a provisional group has taken a member.
@@ -263,5 +267,6 @@ type Addition struct {
 	Sequence         uint64
 	Member           Member
 	IsRepresentative bool
+	IsKept           bool `cbor:",omitempty"`
 	StoredAt         model.Time
 }

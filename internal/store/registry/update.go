@@ -90,6 +90,9 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		rejection := fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion)
 		return commandResult{Rejection: rejection}
 	}
+	if rejection := m.checkKeptBuckets(&body); rejection != "" {
+		return commandResult{Rejection: rejection}
+	}
 	if body.Merge != nil && !m.acceptMergePart(body.Merge, len(body.Segments) > 0) {
 		return commandResult{Rejection: "another merge has started"}
 	}
@@ -116,7 +119,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		m.applyLinks(version, body.Links, body.Finished, body.Time)
 	}
 	for _, bucket := range body.LossyBuckets {
-		m.editBucket(bucket).MayHaveLostSpans = true
+		m.markLoss(model.TimeRange{From: bucket, To: bucket + 1})
 	}
 	if body.LossyRange != nil {
 		m.addLossyRange(*body.LossyRange)

@@ -177,8 +177,10 @@ func (w *Writer) addRecords(snapshot *Snapshot, body *update) {
 
 // addRecordSegments adds the segments of the records, which are in order of key, to the rows and to body.
 func (w *Writer) addRecordSegments(snapshot *Snapshot, body *update) {
-	flows := snapshot.buildFlowSegment(w.records, body.Claims, w.shard.view.GetState(), w.rows.addRow)
-	body.Segments, body.FirstRecords = append(body.Segments, flows), snapshot.selectFirstRecords(w.records)
+	if w.packQueue != KeptClaims {
+		flows := snapshot.buildFlowSegment(w.records, body.Claims, w.shard.view.GetState(), w.rows.addRow)
+		body.Segments, body.FirstRecords = append(body.Segments, flows), snapshot.selectFirstRecords(w.records)
+	}
 	indexEntries := make([]indexEntry, 0, len(w.records))
 	var value []byte
 	for bucket, records := range groupByBucket(w.records, func(record *Record) model.Time { return record.Key.Bucket }) {
