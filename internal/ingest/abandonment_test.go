@@ -31,7 +31,7 @@ func TestRequestThatIsAbandonedDuringAClockCheckIsNotSaved(t *testing.T) {
 	f := startFixture(t, otlptest.Protobuf, Config{CommitTracker: tracker}, nil)
 	call, err := f.newHandler().StartCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: tracker})
 	require.NoError(t, err)
-	request := call.(*grpcCall).export
+	request := &call.(*grpcCall).export
 	defer request.releaseMemory()
 	require.NoError(t, request.appendPayload(encodeRequest(0)))
 	require.ErrorIs(t, request.startAppend(new(summary.Batch)), errAbandoned)

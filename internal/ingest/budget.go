@@ -1,18 +1,18 @@
 package ingest
 
 import (
-	"container/list"
 	"errors"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/bufferpool"
 )
 
 const (
-	// requestOverhead is charged for a request's goroutine and bookkeeping, and waitingOverhead until its admission.
+	// requestOverhead is charged for a request's bookkeeping, and waitingOverhead until its admission.
 	requestOverhead = 8 << 10
 	waitingOverhead = 1 << 10
 	// A request is large if it needs more than the budget divided by largeRequestDivisor.
@@ -47,8 +47,10 @@ type reservation struct {
 	uploadStart time.Time
 	// progressOffset is the time.Duration from uploadStart to the latest byte.
 	progressOffset atomic.Int64
-	listElement    *list.Element
-	interrupt      func(error)
+	waiter         admission.Waiter
+	// These fields belong to the uploadList.
+	previous, next *reservation
+	isListed       bool
 
 	// During the upload, changes of these fields require mutex, which follows that of the uploadList.
 	mutex         sync.Mutex
@@ -65,15 +67,16 @@ func (b *memoryBudget) isFull() bool { return b.getArrivedBytes() > b.limit/8*5 
 
 func (b *memoryBudget) getArrivedBytes() int64 { return b.usedBytes.Load() - b.uploadBytes.Load() }
 
-func (b *memoryBudget) admitRequest() (*reservation, error) {
+// admitRequest initializes memory.
+func (b *memoryBudget) admitRequest(memory *reservation) error {
 	for limit := b.getAdmissionLimit(); !b.acquireBytes(requestOverhead, limit); {
 		if b.getArrivedBytes()+requestOverhead > limit || !b.evictUpload(evictionScope{includesSlow: true}) {
-			return nil, errMemoryBudget
+			return errMemoryBudget
 		}
 	}
-	memory := &reservation{budget: b, uploadStart: time.Now()}
+	memory.budget, memory.uploadStart = b, time.Now()
 	memory.changeSize(requestOverhead)
-	return memory, nil
+	return nil
 }
 
 // hasSpareUploadMemory reports whether buffers may be much larger than the bytes that they have received.

@@ -20,6 +20,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/security"
 	"flowdedup/internal/testkit/simhost"
 )
 
@@ -36,7 +37,7 @@ func countDeniedConnections(t *testing.T, contentType string, certificates []tls
 	}
 	defer transport.CloseIdleConnections()
 	config := Config{
-		Authorize: func(string, *tls.ConnectionState) error { return errors.New("unknown token") },
+		Authorize: func(string, *tls.ConnectionState, *security.Grant) error { return errors.New("unknown token") },
 		GetLoad:   func() admission.Load { return admission.Load{} },
 		GetTime:   func() model.Time { return model.Time(time.Now().UnixMilli()) },
 	}

@@ -45,7 +45,7 @@ type export struct {
 	caller      grpcserver.Caller
 	ticket      admission.Ticket
 	isWaiting   bool
-	memory      *reservation
+	memory      reservation
 	compression otlp.Compression
 	isJSON      bool
 	// declaredSize is the size of the complete payload, or negative if it is unknown.
@@ -65,24 +65,26 @@ type export struct {
 	// forwarded is set only for a Forwarder.
 	forwarded ForwardedRequest
 
-	// startedAt is the time of the headers, and receivedAt that of the last byte.
-	startedAt, receivedAt time.Time
-	// clockUncertainty is CommitTracker.GetClockUncertainty at receivedAt. If it is positive, submitRequest sleeps.
+	// startedAt is the time of the headers, and receivedAt that of the last byte. appendedAt requires clockUncertainty.
+	startedAt, receivedAt, appendedAt time.Time
+	// clockUncertainty is CommitTracker.GetClockUncertainty at receivedAt.
 	clockUncertainty time.Duration
-	// submitRequest sets scanResult, and either commit and arrival or submitError.
+	results          resultWriter
+	// submitRequest sets these.
 	scanResult  otlp.ScanResult
 	spanCount   int
 	payloadSize int
 	commit      stream.Commit
 	arrival     model.Time
-	submitError error
+	// nextInCommit is the next export that waits for commit.
+	nextInCommit *export
 }
 
 func (r *Receiver) authorizeRequest(header grpcserver.Header) error {
 	if r.config.Authorize == nil {
 		return nil
 	}
-	switch err := r.config.Authorize(header.Authorization, header.TLS); {
+	switch err := r.config.Authorize(header.Authorization, header.TLS, header.Grant); {
 	case status.Code(err) == codes.PermissionDenied:
 		return &requestError{forbidden, err}
 	case err != nil:
@@ -91,43 +93,41 @@ func (r *Receiver) authorizeRequest(header grpcserver.Header) error {
 	return nil
 }
 
-// admitExport decides on a request from its headers. If the result is waiting, resumeExport must follow
-// header.Caller.EndWait.
-func (r *Receiver) admitExport(client *admission.Client, header grpcserver.Header) (*export, error) {
+// admitExport decides on a request from its headers, and initializes e. If that is then waiting, resumeExport must
+// follow header.Caller.EndWait.
+func (r *Receiver) admitExport(e *export, client *admission.Client, header grpcserver.Header) error {
 	if err := r.authorizeRequest(header); err != nil {
-		return nil, err
+		return err
 	}
 	if header.HasOnLimit {
 		r.obsoleteClients.addClient(header.RemoteAddress)
 	}
 	compression, err := parseEncoding(header.Encoding)
 	if err != nil {
-		return nil, &requestError{unsupported, err}
+		return &requestError{unsupported, err}
 	}
 	arrivalDeadline, err := strconv.ParseInt(cmp.Or(header.ArrivalDeadline, "0"), 10, 64)
 	if err != nil {
-		return nil, fmt.Errorf("%s is %.40q, but must be an integer", agentapi.DeadlineHeader, header.ArrivalDeadline)
+		return fmt.Errorf("%s is %.40q, but must be an integer", agentapi.DeadlineHeader, header.ArrivalDeadline)
 	}
-	memory, err := r.budget.admitRequest()
-	if err != nil {
-		return nil, err
+	if err := r.budget.admitRequest(&e.memory); err != nil {
+		return err
 	}
-	e := &export{receiver: r, caller: header.Caller, memory: memory, compression: compression}
-	e.arrivalDeadline, e.startedAt = model.Time(arrivalDeadline), memory.uploadStart
+	e.receiver, e.caller, e.compression = r, header.Caller, compression
+	e.arrivalDeadline, e.startedAt = model.Time(arrivalDeadline), e.memory.uploadStart
 	e.ticket = admission.Ticket{Client: client, Timeout: header.Timeout, Waiter: header.Caller}
-	if e.isWaiting, err = r.queue.AddTicket(&e.ticket); err != nil {
+	e.isWaiting, err = r.queue.AddTicket(&e.ticket)
+	if err != nil {
 		e.releaseMemory()
-		return nil, &requestError{refused, err}
+		return &requestError{refused, err}
 	}
 	if e.isWaiting {
 		e.memory.releaseBytes(requestOverhead - waitingOverhead)
 	} else {
-		e.memory.beginUpload(e.interruptUpload)
+		e.memory.beginUpload(e.caller)
 	}
-	return e, nil
+	return nil
 }
-
-func (e *export) interruptUpload(failure error) { e.caller.EndWait(failure) }
 
 // resumeExport ends the wait for admission.
 func (e *export) resumeExport(refusal error) error {
@@ -137,7 +137,7 @@ func (e *export) resumeExport(refusal error) error {
 		return &requestError{refused, refusal}
 	}
 	e.isWaiting = false
-	e.memory.beginUpload(e.interruptUpload)
+	e.memory.beginUpload(e.caller)
 	return e.memory.reserveBytes(requestOverhead - waitingOverhead)
 }
 
@@ -211,36 +211,15 @@ func (e *export) releaseMemory() {
 	e.receiver.queue.EndTicket(&e.ticket, !e.memory.isUploading())
 }
 
-// endTransfer follows the last byte of the payload. The caller must then call submitRequest.
-func (e *export) endTransfer() {
-	e.receivedAt = time.Now()
-	e.memory.endUpload()
-	if tracker := e.receiver.config.CommitTracker; tracker != nil {
-		e.clockUncertainty = tracker.GetClockUncertainty()
-	}
-	if e.clockUncertainty == 0 {
-		e.receiver.config.ReadBatcher.BeginTask()
-	}
-}
-
 // submitRequest scans the payload and starts its append.
-func (e *export) submitRequest() {
-	receiver := e.receiver
-	if e.clockUncertainty > 0 {
-		time.Sleep(e.clockUncertainty)
-		receiver.config.ReadBatcher.BeginTask()
-	}
-	defer receiver.config.ReadBatcher.EndTask()
+func (e *export) submitRequest() error {
 	// Queued requests hold no batch, so that a few batches serve all of them and stay in the CPU's cache.
-	receiver.config.Gate.BeginScan()
-	defer receiver.config.Gate.EndScan()
-	batch := receiver.batches.Get().(*summary.Batch)
-	defer receiver.recycleBatch(batch)
-	if receiver.config.Forwarder != nil {
-		e.submitError = e.prepareForwarding(batch)
-		return
+	batch := e.receiver.batches.Get().(*summary.Batch)
+	defer e.receiver.recycleBatch(batch)
+	if e.receiver.config.Forwarder != nil {
+		return e.prepareForwarding(batch)
 	}
-	e.submitError = e.startAppend(batch)
+	err := e.startAppend(batch)
 	e.spanCount, e.payloadSize = batch.SpanCount, len(e.getLoggedPayload().Data)
 	if e.encoded.Data != nil {
 		e.memory.Free(e.payload)
@@ -248,6 +227,7 @@ func (e *export) submitRequest() {
 	// The next request reuses the buffer while it is in the CPU's cache. Its charge remains, for the Appender's copy.
 	bufferpool.Put(e.getLoggedPayload().Data)
 	e.payload, e.encoded = nil, otlp.Payload{}
+	return err
 }
 
 func (r *Receiver) recycleBatch(batch *summary.Batch) {
@@ -291,41 +271,6 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 	return &requestError{refused, err}
 }
 
-// trackCommit returns the result of commit.
-func (e *export) trackCommit() (arrival model.Time, err error) {
-	if tracker := e.receiver.config.CommitTracker; tracker != nil {
-		start := tracker.BeginCommitWait()
-		defer func() { tracker.EndCommitWait(start, err == nil) }()
-	}
-	return e.arrival, e.commit.WaitForCommit(e.receiver.appendContext)
-}
-
-// waitForResult follows submitRequest.
-func (e *export) waitForResult() (Acknowledgement, error) {
-	if e.submitError != nil {
-		return Acknowledgement{}, e.submitError
-	}
-	if e.receiver.config.Forwarder != nil {
-		return e.forwardRequest()
-	}
-	var isArrivalPast <-chan time.Time
-	if e.clockUncertainty > 0 {
-		isArrivalPast = time.After(e.clockUncertainty)
-	}
-	arrival, err := e.trackCommit()
-	if isArrivalPast != nil {
-		<-isArrivalPast
-	}
-	if errors.Is(err, stream.ErrRefused) {
-		return Acknowledgement{}, &requestError{refused, err}
-	} else if err != nil {
-		return Acknowledgement{}, &requestError{unconfirmed, fmt.Errorf("the request may or may not be saved: %w", err)}
-	}
-	e.scanResult = e.addLimitedSpans(e.scanResult)
-	e.countAcknowledgement()
-	return Acknowledgement{Arrival: arrival, ScanResult: e.scanResult}, nil
-}
-
 func (e *export) countAcknowledgement() {
 	counters := &e.receiver.counters
 	counters.requests[accepted].Add(1)
@@ -356,7 +301,7 @@ func (e *export) scanPayload(batch *summary.Batch) (result otlp.ScanResult, err 
 func (e *export) scanOTLP(batch *summary.Batch) (result otlp.ScanResult, err error) {
 	request := e.payload
 	if e.compression != otlp.None && len(e.payload) > 0 {
-		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, e.memory); err != nil {
+		if request, err = otlp.DecompressWithAllocator(e.compression, e.payload, &e.memory); err != nil {
 			return result, err
 		}
 		defer e.memory.Free(request)

@@ -40,7 +40,7 @@ func (e *export) decodeFrame(batch *summary.Batch) error {
 	e.encoded = otlp.Payload{}
 	decoder, err := receiver.config.Frames.OpenFrame(frame.Input{
 		Frame: e.payload, Rules: receiver.config.Appender.GetRules(), Batch: batch,
-		Quota: e.frame.getQuota(), Allocator: e.memory,
+		Quota: e.frame.getQuota(), Allocator: &e.memory,
 	})
 	if err != nil {
 		return err

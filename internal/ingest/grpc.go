@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"time"
 
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/ingest/admission"
@@ -15,20 +15,15 @@ import (
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/frame"
-	"flowdedup/internal/platform/callstack"
 )
 
-// An uncompressed request of up to maxInlineSize is scanned on its connection's goroutine, which has it in the CPU's
-// cache. Others can take long and get their own goroutine, so that one connection can use several cores.
-const maxInlineSize = 512 << 10
-
-// maxInlineDelay is the longest that a connection's goroutine is expected to wait for a scan.
-const maxInlineDelay = 10 * time.Millisecond
-
-// grpcCall adapts an export to grpcserver.Call.
+// grpcCall adapts an export to grpcserver.Call, and implements resultWriter.
 type grpcCall struct {
-	*export
-	isSubmitted, hasFailed bool
+	export
+	responder grpcserver.Responder
+	hasFailed bool
+	// metadata has room for the headers of a node's response.
+	metadata [1]hpack.HeaderField
 }
 
 func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
@@ -72,12 +67,12 @@ func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, erro
 		cause := fmt.Errorf("method %.100q is not supported: the only method is %s", header.Method, otlp.ExportMethod)
 		return nil, r.recordFailure(&requestError{unsupported, cause})
 	}
-	export, err := r.admitExport(&r.client, header)
-	if err != nil {
+	call := new(grpcCall)
+	if err := r.admitExport(&call.export, &r.client, header); err != nil {
 		return nil, r.recordFailure(err)
 	}
-	export.frame = frameCall{getQuota: r.getQuota, isEncoded: isFrame}
-	return &grpcCall{export: export}, nil
+	call.frame = frameCall{getQuota: r.getQuota, isEncoded: isFrame}
+	return call, nil
 }
 
 func (c *grpcCall) IsWaiting() bool { return c.isWaiting }
@@ -98,29 +93,23 @@ func (c *grpcCall) BeginMessage(size int, isCompressed bool) error {
 
 func (c *grpcCall) AppendData(data []byte) error { return c.convertError(c.appendPayload(data)) }
 
-func (c *grpcCall) EndMessage() {
-	c.endTransfer()
-	// A connection that waited behind other scans would keep its backlog in the socket, where admission cannot see it.
-	hasBacklog := c.receiver.config.Gate.GetScanDelay() > maxInlineDelay
-	mayBlock := hasBacklog || c.clockUncertainty > 0
-	if c.isSubmitted = c.compression == otlp.None && len(c.payload) <= maxInlineSize && !mayBlock; c.isSubmitted {
-		c.submitRequest()
-	}
+func (c *grpcCall) EndMessage(responder grpcserver.Responder) {
+	c.responder = responder
+	c.endTransfer(c)
 }
 
-func (c *grpcCall) Finish() (grpcserver.Response, error) {
-	defer c.releaseMemory()
-	if !c.isSubmitted {
-		callstack.Grow()
-		c.submitRequest()
-	}
-	result, err := c.waitForResult()
+func (c *grpcCall) queueResult(result Acknowledgement, err error) {
 	message := result.encodeResponse(false)
 	if c.frame.receipt != nil {
 		message = append(protowire.AppendBytes(nil, c.frame.receipt), message...)
 	}
-	return grpcserver.Response{Metadata: c.addLeaveHeader(result.listHeaders()), Message: message}, c.convertError(err)
+	err = c.convertError(err)
+	c.releaseMemory()
+	metadata := c.addLeaveHeader(result.appendHeaders(c.metadata[:0]))
+	c.responder.QueueResponse(grpcserver.Response{Metadata: metadata, Message: message}, err)
 }
+
+func (c *grpcCall) sendResult() { c.responder.SendResponse() }
 
 func (c *grpcCall) Abort() {
 	switch {

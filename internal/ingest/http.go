@@ -95,7 +95,7 @@ func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Reques
 	isJSON := contentType == jsonContentType
 	result, err := r.receiveHTTPRequest(request, contentType)
 	if err == nil {
-		for _, field := range result.listHeaders() {
+		for _, field := range result.appendHeaders(nil) {
 			writer.Header()[field.Name] = []string{field.Value}
 		}
 		writeResponse(writer, http.StatusOK, isJSON, result.encodeResponse(isJSON))
@@ -144,11 +144,11 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	if err := checkRoute(request); err != nil {
 		return Acknowledgement{}, err
 	}
-	caller := &httpCaller{request: request, decision: make(chan error, 1)}
-	export, err := r.admitExport(&getConnection(request).client, grpcserver.Header{
+	caller, export := &httpCaller{request: request, decision: make(chan error, 1)}, new(export)
+	err := r.admitExport(export, &getConnection(request).client, grpcserver.Header{
 		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
 		HasOnLimit: request.Header.Get("Flowdedup-On-Limit") != "", RemoteAddress: request.RemoteAddr,
-		TLS: request.TLS, Caller: caller,
+		TLS: request.TLS, Grant: &getConnection(request).grant, Caller: caller,
 	})
 	if err != nil {
 		return Acknowledgement{}, err
@@ -169,9 +169,10 @@ func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string)
 	if err := export.readPayload(request.Body); err != nil {
 		return Acknowledgement{}, err
 	}
-	export.endTransfer()
-	export.submitRequest()
-	return export.waitForResult()
+	caller.hasResult = make(chan struct{})
+	export.endTransfer(caller)
+	<-caller.hasResult
+	return caller.result, caller.err
 }
 
 func (e *export) readPayload(body io.Reader) error {

@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/security"
 )
 
 // peerTimeout resets the HTTP connection of an unreachable client. TCP would otherwise deliver its request after a
@@ -27,6 +28,7 @@ type httpConnection struct {
 	expiresAt   time.Time
 	connectedAt time.Time
 	client      admission.Client
+	grant       security.Grant
 }
 
 // attachConnection is http.Server.ConnContext.
@@ -46,9 +48,16 @@ func getConnection(request *http.Request) *httpConnection {
 
 // httpCaller implements grpcserver.Caller. An HTTP/1.1 client cancels a request by closing the connection.
 type httpCaller struct {
-	request  *http.Request
-	decision chan error
+	request   *http.Request
+	decision  chan error
+	hasResult chan struct{}
+	result    Acknowledgement
+	err       error
 }
+
+func (c *httpCaller) queueResult(result Acknowledgement, err error) { c.result, c.err = result, err }
+
+func (c *httpCaller) sendResult() { close(c.hasResult) }
 
 func (c *httpCaller) EndWait(refusal error) {
 	if isEviction(refusal) {

@@ -36,6 +36,7 @@ import (
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/security"
 	"flowdedup/internal/stream"
 )
 
@@ -77,7 +78,7 @@ type Config struct {
 	GRPCListener, HTTPListener net.Listener
 	// Authorize checks a request's Authorization header and TLS state, which is nil without TLS. An error is sent
 	// as UNAUTHENTICATED or 401, or as PERMISSION_DENIED or 403 if it has that gRPC status. It must not block.
-	Authorize func(authorization string, state *tls.ConnectionState) error
+	Authorize func(authorization string, state *tls.ConnectionState, grant *security.Grant) error
 	// WrapHandler, unless nil, adds middleware to OTLP/HTTP.
 	WrapHandler func(http.Handler) http.Handler
 	// GetLoad describes the Appender and the cluster. The Receiver adds its own memory and span count. The text of a
@@ -132,6 +133,7 @@ type Receiver struct {
 	budget          memoryBudget
 	queue           *admission.Queue
 	obsoleteClients obsoleteClients
+	commits         pendingCommits
 	// batches pools *summary.Batch.
 	batches  sync.Pool
 	counters counters
@@ -154,6 +156,7 @@ func New(config Config) *Receiver {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
+	receiver.commits.waiting = map[stream.Commit]*exportList{}
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)

@@ -29,6 +29,7 @@ import (
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/platform/security"
 	"flowdedup/internal/stream"
 )
 
@@ -170,25 +171,32 @@ func (waitingCaller) IsAbandoned() bool { return false }
 
 func (waitingCaller) EndWait(error) {}
 
+// blockedScan occupies a slot of a Gate until it is closed.
+type blockedScan chan struct{}
+
+func (s blockedScan) RunScan() { <-s }
+
+// resultChannel implements grpcserver.Responder.
+type resultChannel chan error
+
+func (c resultChannel) QueueResponse(_ grpcserver.Response, err error) { c <- err }
+
+func (resultChannel) SendResponse() {}
+
 func TestConnectionIsReadDuringABacklogOfScans(t *testing.T) {
 	t.Parallel()
-	gate, scansEnd := priority.NewGate(), make(chan struct{})
-	for gate.GetScanDelay() <= maxInlineDelay {
-		go func() {
-			gate.BeginScan()
-			defer gate.EndScan()
-			<-scansEnd
-		}()
-		time.Sleep(time.Millisecond)
+	gate, scansEnd := priority.NewGate(), make(blockedScan)
+	for range gate.GetCoreCount() + 2 {
+		gate.QueueScan(scansEnd)
 	}
 	f := startFixture(t, otlptest.GRPC, Config{Gate: gate}, nil)
 	call, err := f.newHandler().StartCall(grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}})
 	require.NoError(t, err)
-	call.EndMessage() // The connection's goroutine makes this call, so it must not wait for the other scans.
+	result := make(resultChannel)
+	call.EndMessage(result) // The connection's reader makes this call, so it must not wait for the other scans.
 	close(scansEnd)
 	go func() { (<-f.calls).result <- nil }()
-	_, err = call.Finish()
-	require.NoError(t, err)
+	require.NoError(t, <-result)
 }
 
 func TestSmallerOfThePayloadAndItsColumnsIsAppended(t *testing.T) {
@@ -371,7 +379,7 @@ func TestShutdownTimeoutCancelsAppends(t *testing.T) {
 func TestAuthorizationOverTLS(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
-	config := Config{Authorize: func(authorization string, state *tls.ConnectionState) error {
+	config := Config{Authorize: func(authorization string, state *tls.ConnectionState, _ *security.Grant) error {
 		switch {
 		case authorization == "Bearer ingest" && state.HandshakeComplete:
 			return nil
@@ -451,7 +459,8 @@ func TestHTTPConnectionSurvivesARefusal(t *testing.T) {
 
 func TestDeclaredSizeAloneTakesLittleMemory(t *testing.T) {
 	receiver := New(Config{GetLoad: func() admission.Load { return admission.Load{} }})
-	export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
+	export := new(export)
+	err := receiver.admitExport(export, new(admission.Client), grpcserver.Header{})
 	require.NoError(t, err)
 	require.NoError(t, export.setDeclaredSize(otlp.MaxRequestSize))
 	require.NoError(t, export.appendPayload([]byte{0}))
@@ -467,7 +476,8 @@ func TestRefusalForLackOfMemoryIsAnOverload(t *testing.T) {
 	var refusal error
 	for refusal == nil {
 		require.False(t, receiver.IsOverloaded())
-		export, err := receiver.admitExport(new(admission.Client), grpcserver.Header{})
+		export := new(export)
+		err := receiver.admitExport(export, new(admission.Client), grpcserver.Header{})
 		require.NoError(t, err)
 		refusal = export.appendPayload(make([]byte, 1<<20))
 		export.memory.endUpload()

@@ -23,7 +23,7 @@ type Acknowledgement struct {
 	otlp.ScanResult
 }
 
-func (a Acknowledgement) listHeaders() (fields []hpack.HeaderField) {
+func (a Acknowledgement) appendHeaders(fields []hpack.HeaderField) []hpack.HeaderField {
 	if a.Arrival != 0 {
 		fields = append(fields, hpack.HeaderField{Name: agentapi.ArrivalHeader, Value: strconv.Itoa(int(a.Arrival))})
 	}
@@ -38,6 +38,9 @@ func (a Acknowledgement) listHeaders() (fields []hpack.HeaderField) {
 
 // encodeResponse returns an ExportTraceServiceResponse.
 func (a Acknowledgement) encodeResponse(isJSON bool) []byte {
+	if a.RejectionReason == "" && !isJSON {
+		return nil
+	}
 	var response collectorpb.ExportTraceServiceResponse
 	if a.RejectionReason != "" {
 		response.PartialSuccess = &collectorpb.ExportTracePartialSuccess{

@@ -60,8 +60,8 @@ func TestStalledUploadsYieldTheirMemory(t *testing.T) {
 		require.Eventually(t, func() bool { return f.GetStatus().InFlightBytes >= bufferSize }, time.Minute, time.Millisecond)
 		// These uploads need no sockets, so they fill the budget before any of them is slow.
 		for f.GetStatus().InFlightBytes+requestOverhead <= f.budget.getAdmissionLimit() {
-			stalled, err := f.admitExport(new(admission.Client), grpcserver.Header{Caller: waitingCaller{}})
-			require.NoError(t, err)
+			stalled := new(export)
+			require.NoError(t, f.admitExport(stalled, new(admission.Client), grpcserver.Header{Caller: waitingCaller{}}))
 			defer stalled.releaseMemory()
 			require.NoError(t, stalled.appendPayload(make([]byte, bufferSize)))
 		}
@@ -83,8 +83,8 @@ func TestEvictionOfAProgressingUploadIsRecordedAsRefusal(t *testing.T) {
 		})
 		var uploads []*export
 		admitUpload := func() {
-			upload, err := receiver.admitExport(new(admission.Client), grpcserver.Header{Caller: waitingCaller{}})
-			require.NoError(t, err)
+			upload := new(export)
+			require.NoError(t, receiver.admitExport(upload, new(admission.Client), grpcserver.Header{Caller: waitingCaller{}}))
 			require.NoError(t, upload.appendPayload([]byte{0}))
 			uploads = append(uploads, upload)
 		}
@@ -111,9 +111,9 @@ func TestProgressingUploadsAreNoOverloadAndYieldToALargeRequest(t *testing.T) {
 		const limit = 1 << 20
 		budget := &memoryBudget{limit: limit}
 		startUpload := func(size int64) (*reservation, error) {
-			memory, err := budget.admitRequest()
-			require.NoError(t, err)
-			memory.beginUpload(func(error) {})
+			memory := new(reservation)
+			require.NoError(t, budget.admitRequest(memory))
+			memory.beginUpload(waitingCaller{})
 			return memory, memory.reserveBytes(size - requestOverhead)
 		}
 		var uploads []*reservation

@@ -33,7 +33,6 @@ func (r *Receiver) startTopologyCall(header grpcserver.Header) (grpcserver.Call,
 
 func (c *topologyCall) IsWaiting() bool            { return false }
 func (c *topologyCall) Resume(refusal error) error { return refusal }
-func (c *topologyCall) EndMessage()                {}
 func (c *topologyCall) Abort()                     {}
 
 func (c *topologyCall) BeginMessage(size int, isCompressed bool) error {
@@ -49,7 +48,14 @@ func (c *topologyCall) AppendData(data []byte) error {
 	return nil
 }
 
-func (c *topologyCall) Finish() (grpcserver.Response, error) {
+func (c *topologyCall) EndMessage(responder grpcserver.Responder) {
+	go func() {
+		responder.QueueResponse(c.buildResponse())
+		responder.SendResponse()
+	}()
+}
+
+func (c *topologyCall) buildResponse() (grpcserver.Response, error) {
 	var request agentapi.TopologyRequest
 	if err := codec.Decode(c.message, &request); err != nil {
 		return grpcserver.Response{}, &requestError{malformed, fmt.Errorf("invalid topology request: %w", err)}

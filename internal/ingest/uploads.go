@@ -1,10 +1,11 @@
 package ingest
 
 import (
-	"container/list"
 	"errors"
 	"sync"
 	"time"
+
+	"flowdedup/internal/ingest/admission"
 )
 
 // An upload is slow once its transfer has lasted slowUploadDuration, and stalled after that long without a byte.
@@ -14,23 +15,41 @@ var errEvicted = errors.New("the upload was too slow, and other requests needed 
 
 // uploadList has the admitted requests that are still arriving, oldest first.
 type uploadList struct {
-	mutex   sync.Mutex
-	entries list.List
+	mutex       sync.Mutex
+	first, last *reservation
 }
 
-type uploadEntry struct {
-	memory    *reservation
-	startTime time.Time
+func (l *uploadList) addUpload(added *reservation) {
+	if l.last == nil {
+		l.first = added
+	} else {
+		l.last.next = added
+	}
+	added.previous, added.isListed, l.last = l.last, true, added
 }
 
-// beginUpload follows the request's admission. interrupt gets the error of an eviction, and must not block.
-func (r *reservation) beginUpload(interrupt func(error)) {
-	r.uploadStart, r.interrupt = time.Now(), interrupt
-	r.recordProgress()
+func (l *uploadList) removeUpload(removed *reservation) {
+	if removed.previous == nil {
+		l.first = removed.next
+	} else {
+		removed.previous.next = removed.next
+	}
+	if removed.next == nil {
+		l.last = removed.previous
+	} else {
+		removed.next.previous = removed.previous
+	}
+	removed.previous, removed.next, removed.isListed = nil, nil, false
+}
+
+// beginUpload follows the request's admission. waiter gets the error of an eviction.
+func (r *reservation) beginUpload(waiter admission.Waiter) {
+	r.uploadStart, r.waiter = time.Now(), waiter
+	r.progressOffset.Store(0)
 	uploads := &r.budget.uploads
 	uploads.mutex.Lock()
 	defer uploads.mutex.Unlock()
-	r.listElement = uploads.entries.PushBack(uploadEntry{r, r.uploadStart})
+	uploads.addUpload(r)
 }
 
 func (r *reservation) recordProgress() { r.progressOffset.Store(int64(time.Since(r.uploadStart))) }
@@ -44,11 +63,14 @@ func (r *reservation) endUpload() {
 
 // preventEviction waits for an eviction in progress.
 func (r *reservation) preventEviction() {
-	if uploads := &r.budget.uploads; r.listElement != nil {
-		uploads.mutex.Lock()
-		defer uploads.mutex.Unlock()
-		uploads.entries.Remove(r.listElement)
-		r.listElement = nil
+	if !r.isUploading() {
+		return
+	}
+	uploads := &r.budget.uploads
+	uploads.mutex.Lock()
+	defer uploads.mutex.Unlock()
+	if r.isListed {
+		uploads.removeUpload(r)
 	}
 }
 
@@ -62,22 +84,21 @@ type evictionScope struct {
 }
 
 // evictUpload ends the oldest stalled upload in scope, or else the oldest slow one, and reports whether there is one.
-// Its charge ends at once, and its buffer is freed when its goroutine notices.
+// Its charge ends at once, and its buffer is freed when its connection notices.
 func (b *memoryBudget) evictUpload(scope evictionScope) bool {
 	b.uploads.mutex.Lock()
 	defer b.uploads.mutex.Unlock()
-	var selected *list.Element
+	var selected *reservation
 	isStalled, now := false, time.Now()
-	for element := b.uploads.entries.Front(); element != nil && !isStalled; element = element.Next() {
-		entry := element.Value.(uploadEntry)
-		age := now.Sub(entry.startTime)
+	for upload := b.uploads.first; upload != nil && !isStalled; upload = upload.next {
+		age := now.Sub(upload.uploadStart)
 		if age <= slowUploadDuration {
 			break
 		}
-		if entry.memory != scope.requester && entry.memory.isExempt.Load() == scope.isExempt {
-			isStalled = age-time.Duration(entry.memory.progressOffset.Load()) > slowUploadDuration
+		if upload != scope.requester && upload.isExempt.Load() == scope.isExempt {
+			isStalled = age-time.Duration(upload.progressOffset.Load()) > slowUploadDuration
 			if isStalled || selected == nil && scope.includesSlow {
-				selected = element
+				selected = upload
 			}
 		}
 	}
@@ -89,7 +110,8 @@ func (b *memoryBudget) evictUpload(scope evictionScope) bool {
 	if isStalled && b.getArrivedBytes() <= b.limit/8 {
 		failure.outcome = incomplete
 	}
-	b.uploads.entries.Remove(selected).(uploadEntry).memory.revokeMemory(failure)
+	b.uploads.removeUpload(selected)
+	selected.revokeMemory(failure)
 	return true
 }
 
@@ -98,7 +120,7 @@ func (r *reservation) revokeMemory(failure error) {
 	defer r.mutex.Unlock()
 	r.endCharge()
 	r.evictionError = failure
-	r.interrupt(failure)
+	r.waiter.EndWait(failure)
 }
 
 func (r *reservation) getEvictionError() error {

@@ -33,11 +33,11 @@ func (n *Node) requireRight(right credential.Right, handler http.Handler) http.H
 	return n.Guard.RequireRight(right, handler)
 }
 
-func (n *Node) authorizeIngest(authorization string, state *tls.ConnectionState) error {
+func (n *Node) authorizeIngest(authorization string, state *tls.ConnectionState, grant *security.Grant) error {
 	if n.Guard == nil {
 		return nil
 	}
-	return n.Guard.Authorize(credential.Ingest, authorization, state)
+	return n.Guard.Authorize(credential.Ingest, authorization, state, grant)
 }
 
 func (n *Node) restrictHost(handler http.Handler) http.Handler {

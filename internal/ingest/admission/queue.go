@@ -114,9 +114,11 @@ func NewQueue(getLoad func() Load, getTime func() model.Time, registerer prometh
 
 // AddTicket admits a request, refuses it with an error, or lets it wait. EndTicket must follow.
 func (q *Queue) AddTicket(ticket *Ticket) (isWaiting bool, err error) {
+	load := q.getLoad()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if load := q.admitTickets(); load.Refusal != nil {
+	q.admitTickets(load)
+	if load.Refusal != nil {
 		return false, load.Refusal
 	}
 	if q.window.hasRoom() {
@@ -158,16 +160,17 @@ func (q *Queue) EndTicket(ticket *Ticket, isAnswered bool) {
 	case admitted:
 		q.window.endRequest(isAnswered, len(q.tickets) > 0)
 		if ticket.state, q.hasAnswered = ended, q.hasAnswered || isAnswered; len(q.tickets) > 0 {
-			q.admitTickets()
+			q.admitTickets(q.getLoad())
 		}
 	case ended:
 	}
 }
 
-// admitTickets fills the window from the front of the queue, and returns the load.
-func (q *Queue) admitTickets() Load {
-	load, hasLimit := q.getLoad(), q.window.size > 0
-	if q.window.setLoad(load); !hasLimit && q.window.size > 0 {
+// admitTickets fills the window from the front of the queue.
+func (q *Queue) admitTickets(load Load) {
+	hasLimit := q.window.size > 0
+	q.window.setLoad(load)
+	if !hasLimit && q.window.size > 0 {
 		q.lastWait = q.getTime()
 		q.hasStarted.NotifyOne()
 	}
@@ -178,7 +181,6 @@ func (q *Queue) admitTickets() Load {
 			ticket.Waiter.EndWait(nil)
 		}
 	}
-	return load
 }
 
 func (q *Queue) admitTicket(ticket *Ticket) {
@@ -216,8 +218,9 @@ func (q *Queue) runTick() bool {
 		q.window.skipStalledUploads()
 	}
 	now := q.getTime()
-	q.refuseTickets(now, q.getLoad())
-	q.admitTickets()
+	load := q.getLoad()
+	q.refuseTickets(now, load)
+	q.admitTickets(load)
 	if q.lastTick, q.hasAnswered = now, false; len(q.tickets) == 0 && now.Sub(q.lastWait) > maxDelay {
 		q.window.size, q.firstWait = 0, 0
 	}

@@ -4,19 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
-	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/security"
 )
 
 const (
@@ -30,192 +29,221 @@ const (
 	streamWindowSize     = 1 << 20
 	connectionWindowSize = 64 << 20
 
-	// For closedWindowPeriod after a call was refused or had to wait, a stream has no window until its call is admitted.
-	// The other messages then stay with the client, and an admitted one waits for one more round trip.
-	closedWindowPeriod = 5 * time.Second
+	// maxRetainedBytes bounds the capacity of the output buffer between writes.
+	maxRetainedBytes = 4 << 10
+	// lingerTimeout is the time that a client gets to close a drained connection. Closing a socket with unread
+	// input sends a TCP reset, which can discard responses that the client has not read yet.
+	lingerTimeout = 500 * time.Millisecond
 )
 
-// connection reads the frames of one client. Apart from writer, calls and resumeCount, its fields require lock.
+var errProtocol error = http2.ConnectionError(http2.ErrCodeProtocol)
+
+// connection is the state of one client. Its methods require mutex, unless they take it or implement an interface.
+// Nothing blocks while mutex is held. The fields that every request uses come first, and share cache lines.
 type connection struct {
-	// The connection's goroutine holds lock except while it waits for the socket.
-	lock chan struct{}
-	// resumeCount counts the goroutines of EndWait that have yet to queue their frames.
-	resumeCount atomic.Int32
-
-	config *Config
-	socket net.Conn
-	tls    *tls.ConnectionState
-	input  inputBuffer
-	framer *http2.Framer
-	writer *responseWriter
-	calls  sync.WaitGroup
-
+	mutex sync.Mutex
+	// calls counts the dispatched calls and the goroutines of EndWait.
+	calls   sync.WaitGroup
+	config  *Config
+	socket  *host.EventConn
 	handler Handler
-	// remoteAddress is Header.RemoteAddress.
-	remoteAddress string
-	// requests are the streams whose messages are still arriving, or wait for admission, oldest first.
-	requests     []*request
-	lastStreamID uint32
-	// consumedWindow is the part of the connection's window that is not granted again yet.
+	tls     *tls.ConnectionState
+	grant   security.Grant
+	input   frameInput
+	fields  fieldDecoder
+	// continued, unless nil, is the header block that the next frame must continue.
+	continued *headerBlock
+	// streams are the open streams, oldest first.
+	streams []*request
+	output  frameQueue
+	// lastStreamID is that of the client's last stream, and lastAcceptedID that of the last one that was not refused.
+	lastStreamID, lastAcceptedID uint32
+	// consumedWindow is the part of the connection's receive window that is not granted again yet.
 	consumedWindow uint32
-	statuses       *statusEncoder
-	// windowClosedAt is zero while new streams have a window.
+	// sendWindow is the connection's, and initialStreamWindow that of a new stream.
+	sendWindow, initialStreamWindow int64
+	// windowClosedAt is zero while new streams have a receive window.
 	windowClosedAt time.Time
-	connectedAt    time.Time
-	hasSettings    bool
+	// hasBlockedStreams is true if a response may be waiting for a window.
+	hasSettings, hasSentHeaders, hasBlockedStreams, isDraining, isClosed bool
+	// transferTimer is not nil while it runs, which it does at least while the preface or a request is incomplete.
+	transferTimer *time.Timer
+	remoteAddress string
+
+	// resumeCount counts the goroutines of EndWait that have yet to queue their frames.
+	resumeCount                atomic.Int32
+	control                    controlFramer
+	statuses                   *statusEncoder
+	probeTimer, closeTimer     *time.Timer
+	connectedAt, closeDeadline time.Time
 }
 
-func newConnection(socket net.Conn, config *Config, statuses *statusEncoder) *connection {
-	c := &connection{config: config, statuses: statuses, socket: socket, writer: newResponseWriter(socket, config)}
-	c.remoteAddress = c.socket.RemoteAddr().String()
-	c.handler, c.lock = config.NewHandler(), make(chan struct{}, 1)
-	c.connectedAt = time.Now()
-	c.input.readSocket = c.readSocket
-	c.framer = http2.NewFramer(nil, &c.input)
-	c.framer.SetMaxReadFrameSize(maxFrameSize)
-	c.framer.MaxHeaderListSize = maxHeaderListSize
-	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
-	return c
-}
-
-func (c *connection) run(ctx context.Context) {
-	stopWatching := context.AfterFunc(ctx, func() {
-		c.writer.drainStreams(GetShutdownTimeout(ctx, c.config.ShutdownTimeout))
-	})
-	defer stopWatching()
-	c.lock <- struct{}{}
-	err := c.readPreface(ctx)
-	for err == nil {
-		err = c.readFrame()
+// serveConnection returns when socket is closed and its calls have ended.
+func serveConnection(ctx context.Context, socket net.Conn, config *Config, statuses *statusEncoder) {
+	c := &connection{
+		config: config, statuses: statuses, connectedAt: time.Now(), remoteAddress: socket.RemoteAddr().String(),
+		sendWindow: defaultWindowSize, initialStreamWindow: defaultWindowSize,
+		fields: fieldDecoder{maxTableSize: headerTableSize},
 	}
-	if errors.Is(err, http2.ErrFrameTooLarge) {
-		err = http2.ConnectionError(http2.ErrCodeFrameSize)
+	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
+		handshakeContext, cancel := context.WithTimeout(ctx, config.HandshakeTimeout)
+		err := encrypted.HandshakeContext(handshakeContext)
+		cancel()
+		if err != nil {
+			_ = encrypted.NetConn().Close()
+			return
+		}
+		c.tls = new(encrypted.ConnectionState())
 	}
-	for len(c.requests) > 0 {
-		c.abortRequest(c.requests[0])
+	c.socket, c.handler = host.NewEventConn(socket, config.TransferTimeout), config.NewHandler()
+	c.sendPreface()
+	defer context.AfterFunc(ctx, func() {
+		c.mutex.Lock()
+		defer c.flushAndUnlock()
+		c.drainStreams(GetShutdownTimeout(ctx, config.ShutdownTimeout))
+	})()
+	if code, isViolation := errors.AsType[http2.ConnectionError](c.socket.ServeInput(c)); isViolation {
+		c.reportViolation(http2.ErrCode(code))
 	}
-	<-c.lock
-	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
-		c.writer.reportConnectionError(http2.ErrCode(code))
-	}
-	c.writer.closeSocket()
-	bufferpool.Put(c.input.buffer)
+	c.close()
+	c.socket.WaitForOutput()
 	c.calls.Wait()
 }
 
-func (c *connection) readPreface(ctx context.Context) error {
-	if socket, ok := c.socket.(*tls.Conn); ok {
-		if err := errors.Join(socket.SetDeadline(c.getReadDeadline()), socket.HandshakeContext(ctx)); err != nil {
-			return err
-		}
-		c.tls = new(socket.ConnectionState())
-	}
-	var preface [len(http2.ClientPreface)]byte
-	if _, err := io.ReadFull(&c.input, preface[:]); err != nil {
-		return err
-	}
-	if string(preface[:]) != http2.ClientPreface {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
-	return nil
+func (c *connection) sendPreface() {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	c.control.Framer = http2.NewFramer(&c.output, &c.control.input)
+	_ = c.control.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxConcurrentStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowSize},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListSize})
+	_ = c.control.WriteWindowUpdate(0, connectionWindowSize-defaultWindowSize)
+	c.scheduleTimeout()
 }
 
-// readSocket sends the queued frames, then waits for input while it enforces the timeouts.
-func (c *connection) readSocket(buffer []byte) (int, error) {
-	for {
-		deadline := c.getReadDeadline()
-		count, err := c.transferData(buffer, deadline)
-		switch {
-		case count > 0 || !c.hasSettings || deadline.IsZero() || !os.IsTimeout(err):
-			return count, err
-		case !deadline.Equal(c.getReadDeadline()): // The oldest request has ended meanwhile.
+// HandleInput implements host.InputHandler.
+func (c *connection) HandleInput(data []byte) error {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	hadSettings := c.hasSettings
+	err := c.readFrames(data)
+	if c.hasSettings != hadSettings {
+		c.transferTimer.Reset(0) // HandshakeTimeout may be longer than TransferTimeout.
+	}
+	c.scheduleTimeout()
+	return err
+}
+
+func (c *connection) flushAndUnlock() {
+	defer c.mutex.Unlock()
+	if len(c.output) == 0 {
+		return
+	}
+	c.socket.Send(c.output)
+	c.output = c.output[:0]
+	if cap(c.output) > maxRetainedBytes {
+		c.output = nil
+	}
+}
+
+// getDeadline returns the time by which the preface or the oldest incomplete request must have arrived. It is zero for
+// an idle connection, which TCP keepalive ends if its client is gone.
+func (c *connection) getDeadline() (deadline time.Time, oldest *request) {
+	if !c.hasSettings {
+		return c.connectedAt.Add(c.config.HandshakeTimeout), nil
+	}
+	if index := slices.IndexFunc(c.streams, (*request).isReceiving); index >= 0 {
+		return c.streams[index].startedAt.Add(c.config.TransferTimeout), c.streams[index]
+	}
+	return time.Time{}, nil
+}
+
+// scheduleTimeout never has to move the timer, because a later request has a later deadline.
+func (c *connection) scheduleTimeout() {
+	if c.transferTimer != nil || c.isClosed {
+		return
+	}
+	if deadline, _ := c.getDeadline(); !deadline.IsZero() {
+		c.transferTimer = time.AfterFunc(time.Until(deadline), c.enforceTimeouts)
+	}
+}
+
+// enforceTimeouts takes mutex.
+func (c *connection) enforceTimeouts() {
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	for !c.isClosed {
+		switch deadline, oldest := c.getDeadline(); {
+		case deadline.IsZero() || time.Until(deadline) > 0:
+			c.transferTimer = nil
+			c.scheduleTimeout()
+			return
+		case oldest == nil:
+			c.closeLocked()
 		default:
-			c.failRequest(c.requests[0], status.Errorf(codes.Unavailable,
+			c.failRequest(oldest, status.Errorf(codes.Unavailable,
 				"the request did not arrive within the timeout of %s", c.config.TransferTimeout))
 		}
 	}
 }
 
-// getReadDeadline returns zero for an idle connection, which TCP keepalive ends if its client is gone.
-func (c *connection) getReadDeadline() time.Time {
-	switch {
-	case !c.hasSettings:
-		return c.connectedAt.Add(c.config.HandshakeTimeout)
-	case len(c.requests) > 0:
-		return c.requests[0].startedAt.Add(c.config.TransferTimeout)
+// drainStreams sends GOAWAY, and closes the socket once the open streams have ended or timeout has passed.
+func (c *connection) drainStreams(timeout time.Duration) {
+	if !c.isDraining {
+		c.isDraining = true
+		_ = c.control.WriteGoAway(c.lastAcceptedID, http2.ErrCodeNo, nil)
 	}
-	return time.Time{}
+	if len(c.streams) == 0 {
+		timeout = min(timeout, lingerTimeout)
+	}
+	c.scheduleClose(timeout)
 }
 
-// transferData writes the queued frames and reads the socket once, without lock.
-func (c *connection) transferData(buffer []byte, deadline time.Time) (int, error) {
-	<-c.lock
-	defer func() { c.lock <- struct{}{} }()
-	c.writer.flushFrames()
-	if err := c.socket.SetReadDeadline(deadline); err != nil {
-		return 0, err
+// scheduleClose closes the socket after timeout, unless it is to be closed earlier.
+func (c *connection) scheduleClose(timeout time.Duration) {
+	switch deadline := time.Now().Add(timeout); {
+	case c.isClosed:
+	case c.closeTimer == nil:
+		c.closeTimer, c.closeDeadline = time.AfterFunc(timeout, c.close), deadline
+	case deadline.Before(c.closeDeadline):
+		c.closeDeadline = deadline
+		c.closeTimer.Reset(timeout)
 	}
-	return c.socket.Read(buffer)
 }
 
-func (c *connection) readFrame() error {
-	header, err := c.framer.ReadFrameHeader()
-	switch {
-	case err != nil:
-		return err
-	case !c.hasSettings && header.Type != http2.FrameSettings, header.Type == http2.FramePushPromise:
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	case header.Type == http2.FrameData:
-		return c.readData(header)
-	}
-	frame, err := c.framer.ReadFrameForHeader(header)
-	if streamError, ok := errors.AsType[http2.StreamError](err); ok {
-		if header.Type == http2.FrameHeaders {
-			c.lastStreamID = max(c.lastStreamID, header.StreamID)
-		}
-		c.cancelStream(header.StreamID)
-		c.writer.queueFrame(func(f *http2.Framer) error { return f.WriteRSTStream(header.StreamID, streamError.Code) })
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return c.handleFrame(frame)
+// reportViolation takes mutex, and waits until GOAWAY is sent.
+func (c *connection) reportViolation(code http2.ErrCode) {
+	c.mutex.Lock()
+	c.cancelAllStreams()
+	_ = c.control.WriteGoAway(c.lastAcceptedID, code, nil)
+	c.flushAndUnlock()
+	c.socket.WaitForOutput()
 }
 
-func (c *connection) handleFrame(frame http2.Frame) error {
-	switch frame := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		return c.handleHeaders(frame)
-	case *http2.RSTStreamFrame:
-		c.cancelStream(frame.StreamID)
-	case *http2.WindowUpdateFrame:
-		return c.writer.growWindow(frame.StreamID, frame.Increment)
-	case *http2.SettingsFrame:
-		return c.handleSettings(frame)
-	case *http2.PingFrame:
-		if !frame.IsAck() {
-			c.writer.acknowledgePing(frame.Data)
+func (c *connection) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeLocked()
+}
+
+// closeLocked omits the TLS close_notify alert, since HTTP/2 delimits responses itself.
+func (c *connection) closeLocked() {
+	c.isClosed = true
+	c.cancelAllStreams()
+	for _, timer := range []*time.Timer{c.transferTimer, c.probeTimer, c.closeTimer} {
+		if timer != nil {
+			timer.Stop()
 		}
 	}
-	return nil
+	c.socket.Close()
 }
 
-// handleSettings needs only the window size: responses use no dynamic HPACK table and frames of the default size.
-func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
-	if frame.IsAck() {
-		return nil
+func (c *connection) cancelAllStreams() {
+	for len(c.streams) > 0 {
+		c.cancelStream(c.streams[len(c.streams)-1].streamID)
 	}
-	c.hasSettings = true
-	windowSize := int64(-1)
-	err := frame.ForeachSetting(func(setting http2.Setting) error {
-		if setting.ID == http2.SettingInitialWindowSize {
-			windowSize = int64(setting.Val)
-		}
-		return setting.Valid()
-	})
-	if err == nil {
-		c.writer.acknowledgeSettings(windowSize)
-	}
-	return err
 }

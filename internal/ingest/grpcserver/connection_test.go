@@ -141,7 +141,7 @@ func TestOldOrIdleConnectionGetsNoPingAndNoGoAway(t *testing.T) {
 func TestClientThatDoesNotReadIsDisconnected(t *testing.T) {
 	runWithClient(t, func(t *testing.T, client *frameClient) {
 		var err error
-		for count := 0; err == nil && count < maxQueuedBytes; count++ {
+		for count := 0; err == nil && count < 1<<20; count++ {
 			err = client.WritePing(false, [8]byte{})
 		}
 		require.ErrorIs(t, err, syscall.ECONNRESET)

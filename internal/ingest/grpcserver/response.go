@@ -2,7 +2,6 @@ package grpcserver
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
@@ -10,158 +9,138 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const grpcContentType = "application/grpc"
+const (
+	grpcContentType = "application/grpc"
 
-// responseStream is a stream whose response is not completely queued.
-type responseStream struct {
-	// windowDelta is the stream's send window minus initialStreamWindow.
-	windowDelta int64
-	// blockedData is the part of the response message that waits for a window.
-	blockedData []byte
+	// These are HPACK for ":status: 200" with the content type, and for "grpc-status: 0". Responses use literals without
+	// indexing (RFC 7541, section 6.2.2), which need no table and no Huffman coding.
+	successHeaders  = "\x88\x0f\x10\x10" + grpcContentType
+	successTrailers = "\x00\x0bgrpc-status\x010"
+	literalField    = 0x00
+	zeroTableSize   = 0x20
+)
+
+// frameQueue holds encoded frames.
+type frameQueue []byte
+
+// Write implements io.Writer. It never fails, so neither does an http2.Framer with valid arguments that uses it.
+func (q *frameQueue) Write(frame []byte) (int, error) {
+	*q = append(*q, frame...)
+	return len(frame), nil
 }
 
-// openStream reports whether the server accepts a new stream. Otherwise the client may safely repeat the request.
-func (w *responseWriter) openStream(streamID uint32) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isDraining || len(w.streams) >= maxConcurrentStreams {
-		_ = w.framer.WriteRSTStream(streamID, http2.ErrCodeRefusedStream)
-		return false
+// beginFrame appends a frame header, and returns the argument for the endFrame that follows the payload.
+func (q *frameQueue) beginFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32) (start int) {
+	start = len(*q)
+	*q = binary.BigEndian.AppendUint32(append(*q, 0, 0, 0, byte(frameType), byte(flags)), streamID)
+	return start
+}
+
+func (q *frameQueue) endFrame(start int) {
+	binary.BigEndian.PutUint16((*q)[start+1:], uint16(len(*q)-start-frameHeaderSize))
+}
+
+// QueueResponse implements Responder.
+func (r *request) QueueResponse(response Response, err error) {
+	c := r.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case r.isClosed.Load():
+	case err != nil:
+		c.queueError(r, err)
+	default:
+		c.queueHeaders(r.streamID, 0, successHeaders, response.Metadata)
+		r.prefix[0] = 0
+		binary.BigEndian.PutUint32(r.prefix[1:], uint32(len(response.Message)))
+		r.blockedData = append(r.prefix[:], response.Message...)
+		c.queueData(r)
 	}
-	w.streams[streamID], w.lastStreamID = responseStream{}, streamID
-	return true
 }
 
-func (w *responseWriter) isStreamOpen(streamID uint32) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_, isOpen := w.streams[streamID]
-	return isOpen && !w.isClosed
+// SendResponse implements Responder.
+func (r *request) SendResponse() {
+	r.connection.mutex.Lock()
+	r.connection.flushAndUnlock()
+	r.connection.calls.Done()
 }
 
-func (w *responseWriter) cancelStream(streamID uint32) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.closeStreamLocked(streamID)
-}
-
-func (w *responseWriter) closeStreamLocked(streamID uint32) {
-	delete(w.streams, streamID)
-	if w.isDraining && len(w.streams) == 0 {
-		w.scheduleCloseLocked(lingerTimeout)
-	}
-}
-
-func (w *responseWriter) queueResponse(streamID uint32, response Response) {
-	data := append(make([]byte, prefixSize), response.Message...)
-	binary.BigEndian.PutUint32(data[1:], uint32(len(response.Message)))
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	stream, isOpen := w.streams[streamID]
-	if !isOpen {
-		return
-	}
-	fields := append(make([]hpack.HeaderField, 0, 4),
-		hpack.HeaderField{Name: ":status", Value: "200"},
-		hpack.HeaderField{Name: "content-type", Value: grpcContentType})
-	w.queueHeadersLocked(streamID, false, append(fields, response.Metadata...)...)
-	stream.blockedData = data
-	w.queueDataLocked(streamID, stream)
-}
-
-// queueDataLocked queues as much of the stream's blockedData as the windows allow, and the trailers after its end.
-func (w *responseWriter) queueDataLocked(streamID uint32, stream responseStream) {
-	for len(stream.blockedData) > 0 {
-		window := min(w.connectionWindow, w.initialStreamWindow+stream.windowDelta)
+// queueData queues as much of the request's blockedData as the windows allow, and the trailers after its end.
+func (c *connection) queueData(request *request) {
+	for len(request.blockedData) > 0 {
+		window := min(c.sendWindow, c.initialStreamWindow+request.windowDelta)
 		if window <= 0 {
-			w.streams[streamID], w.hasBlockedStreams = stream, true
+			c.hasBlockedStreams = true
 			return
 		}
-		size := min(int64(len(stream.blockedData)), window, maxFrameSize)
-		_ = w.framer.WriteData(streamID, false, stream.blockedData[:size])
-		stream.blockedData = stream.blockedData[size:]
-		stream.windowDelta -= size
-		w.connectionWindow -= size
+		size := min(int64(len(request.blockedData)), window, maxFrameSize)
+		start := c.output.beginFrame(http2.FrameData, 0, request.streamID)
+		c.output = append(c.output, request.blockedData[:size]...)
+		c.output.endFrame(start)
+		request.blockedData = request.blockedData[size:]
+		request.windowDelta -= size
+		c.sendWindow -= size
 	}
-	w.queueHeadersLocked(streamID, true, hpack.HeaderField{Name: "grpc-status", Value: "0"})
-	w.closeStreamLocked(streamID)
+	c.queueHeaders(request.streamID, http2.FlagHeadersEndStream, successTrailers, nil)
+	c.closeStream(request)
 }
 
 // queueError queues a trailers-only response. If the client is still sending, it also asks the client to stop.
-func (w *responseWriter) queueError(streamID uint32, fields []hpack.HeaderField, hasRequestEnded bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if _, isOpen := w.streams[streamID]; !isOpen {
-		return
+func (c *connection) queueError(request *request, err error) {
+	c.queueHeaders(request.streamID, http2.FlagHeadersEndStream, "", c.statuses.encodeError(err))
+	if !request.isComplete {
+		_ = c.control.WriteRSTStream(request.streamID, http2.ErrCodeNo)
 	}
-	w.queueHeadersLocked(streamID, true, fields...)
-	if !hasRequestEnded {
-		_ = w.framer.WriteRSTStream(streamID, http2.ErrCodeNo)
-	}
-	w.closeStreamLocked(streamID)
+	c.closeStream(request)
 }
 
-func (w *responseWriter) queueHeadersLocked(streamID uint32, endsStream bool, fields ...hpack.HeaderField) {
-	// Literals without indexing (RFC 7541, section 6.2.2) need no table lookups and no Huffman coding.
-	const literalField, zeroTableSize = 0x00, 0x20
-	block := make([]byte, 0, 1024)
-	if !w.hasSentHeaders {
-		block, w.hasSentHeaders = append(block, zeroTableSize), true
+// queueHeaders queues encodedFields and then fields, which must fit in one frame.
+func (c *connection) queueHeaders(streamID uint32, flags http2.Flags, encodedFields string, fields []hpack.HeaderField) {
+	start := c.output.beginFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, streamID)
+	if !c.hasSentHeaders {
+		c.output, c.hasSentHeaders = append(c.output, zeroTableSize), true
 	}
+	c.output = append(c.output, encodedFields...)
 	for _, field := range fields {
-		block = appendHeaderString(appendHeaderString(append(block, literalField), field.Name), field.Value)
+		c.output = appendHeaderString(appendHeaderString(append(c.output, literalField), field.Name), field.Value)
 	}
-	_ = w.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: streamID, BlockFragment: block, EndHeaders: true, EndStream: endsStream,
-	})
+	c.output.endFrame(start)
 }
 
 // appendHeaderString appends a string literal of RFC 7541, section 5.2.
 func appendHeaderString(block []byte, text string) []byte {
 	const maxPrefix = 1<<7 - 1
-	if block = append(block, byte(min(len(text), maxPrefix))); len(text) >= maxPrefix {
+	block = append(block, byte(min(len(text), maxPrefix)))
+	if len(text) >= maxPrefix {
 		block = binary.AppendUvarint(block, uint64(len(text)-maxPrefix))
 	}
 	return append(block, text...)
 }
 
 // growWindow applies a WINDOW_UPDATE frame.
-func (w *responseWriter) growWindow(streamID, increment uint32) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	stream, isOpen := w.streams[streamID]
+func (c *connection) growWindow(streamID, increment uint32) error {
+	var streamWindow int64
 	if streamID == 0 {
-		w.connectionWindow += int64(increment)
-	} else if isOpen {
-		stream.windowDelta += int64(increment)
-		w.streams[streamID] = stream
+		c.sendWindow += int64(increment)
+	} else if request := c.findRequest(streamID); request != nil {
+		request.windowDelta += int64(increment)
+		streamWindow = c.initialStreamWindow + request.windowDelta
 	}
-	if max(w.connectionWindow, w.initialStreamWindow+stream.windowDelta) > math.MaxInt32 {
+	if max(c.sendWindow, streamWindow) > math.MaxInt32 {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
-	w.resumeStreamsLocked()
+	c.resumeResponses()
 	return nil
 }
 
-// acknowledgeSettings applies a SETTINGS frame. initialStreamWindow is negative if the frame does not change it.
-func (w *responseWriter) acknowledgeSettings(initialStreamWindow int64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_ = w.framer.WriteSettingsAck()
-	if initialStreamWindow >= 0 {
-		w.initialStreamWindow = initialStreamWindow
-		w.resumeStreamsLocked()
-	}
-}
-
-func (w *responseWriter) resumeStreamsLocked() {
-	if !w.hasBlockedStreams {
+func (c *connection) resumeResponses() {
+	if !c.hasBlockedStreams {
 		return
 	}
-	w.hasBlockedStreams = false
-	for _, streamID := range slices.Sorted(maps.Keys(w.streams)) {
-		if stream := w.streams[streamID]; len(stream.blockedData) > 0 {
-			w.queueDataLocked(streamID, stream)
+	c.hasBlockedStreams = false
+	for _, request := range slices.Clone(c.streams) {
+		if len(request.blockedData) > 0 {
+			c.queueData(request)
 		}
 	}
 }

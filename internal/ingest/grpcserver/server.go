@@ -1,13 +1,11 @@
 // Package grpcserver serves unary gRPC calls over HTTP/2.
 //
 // It exists because grpc-go cannot hand over a message that is still compressed, or account for a message's memory
-// while it arrives, and needs more CPU and memory (journal/grpc-receiver.md). Framing and HPACK come from
-// golang.org/x/net/http2.
+// while it arrives, and needs more CPU and memory (journal/grpc-receiver.md).
 //
-// Each connection has one goroutine, which reads frames and passes message bytes to the Call as they arrive. It
-// never waits for a Call's result, and the Handler alone bounds message memory. Flow-control windows are granted at
-// once, except under overload. A complete message is handled on another goroutine, which writes the whole response
-// in one system call.
+// A connection is a state machine that host.EventConn feeds, so a request needs no goroutine and no timer
+// (journal/request-loop.md). Message bytes pass to the Call as they arrive, and the Handler alone bounds their memory.
+// Flow-control windows are granted at once, except under overload.
 //
 // The server sends no PING, and never ends a healthy connection. A frozen client cannot answer a PING, and the Python
 // and JavaScript exporters drop spans after a GOAWAY (journal/long-lived-connections.md).
@@ -25,6 +23,7 @@ import (
 
 	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/security"
 )
 
 // Header is the part of a request's metadata that a Handler needs.
@@ -43,7 +42,9 @@ type Header struct {
 	// Timeout is the grpc-timeout header, or 0.
 	Timeout time.Duration
 	// TLS is nil on a plaintext connection.
-	TLS    *tls.ConnectionState
+	TLS *tls.ConnectionState
+	// Grant belongs to the connection, and may be used only during Handler.StartCall.
+	Grant  *security.Grant
 	Caller Caller
 }
 
@@ -80,23 +81,31 @@ func MayRenewCertificate(state *tls.ConnectionState, connectedAt time.Time) bool
 	return state != nil && time.Since(connectedAt) > minHandshakeInterval
 }
 
-// Call receives one request message. The server ends it with exactly one of Finish and Abort.
+// Call receives one request message. The server ends it with exactly one of EndMessage and Abort. Its
+// methods must not block..
 type Call interface {
 	// IsWaiting reports whether the client must withhold the message until Caller.EndWait. What it has sent before it
 	// learns that still arrives, but EndMessage follows Resume.
 	IsWaiting() bool
 	// Resume gets the argument of Caller.EndWait.
 	Resume(refusal error) error
-	// BeginMessage announces the message. It must not block.
+	// BeginMessage announces the message.
 	BeginMessage(size int, isCompressed bool) error
-	// AppendData copies the next bytes of the message. It must not block.
+	// AppendData copies the next bytes of the message.
 	AppendData(data []byte) error
-	// EndMessage follows the last byte. The connection is not read meanwhile, so it may wait only for CPU time.
-	EndMessage()
-	// Finish follows EndMessage, on a new goroutine. Cancellation by the client does not interrupt it.
-	Finish() (Response, error)
+	// EndMessage follows the last byte. Cancellation by the client does not end the duty to use the Responder.
+	EndMessage(Responder)
 	// Abort releases a call that failed, timed out or was cancelled before EndMessage.
 	Abort()
+}
+
+// Responder takes the result of a call. Each method must be called once, in this order, and not during a method of a
+// Call. Neither blocks.
+type Responder interface {
+	// QueueResponse copies response, unless err is not nil.
+	QueueResponse(response Response, err error)
+	// SendResponse writes all queued responses of the connection in one system call.
+	SendResponse()
 }
 
 // Response is the result of a successful call.
@@ -159,7 +168,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		case table.AddConnection(socket):
 			connections.Go(func() {
 				defer table.RemoveConnection(socket)
-				newConnection(socket, &config, statuses).run(ctx)
+				serveConnection(ctx, socket, &config, statuses)
 			})
 		}
 	}

@@ -75,9 +75,14 @@ func (c *echoCall) AppendData(data []byte) error {
 	return nil
 }
 
-func (c *echoCall) EndMessage() {}
+func (c *echoCall) EndMessage(responder Responder) {
+	go func() {
+		responder.QueueResponse(c.buildResponse())
+		responder.SendResponse()
+	}()
+}
 
-func (c *echoCall) Finish() (Response, error) {
+func (c *echoCall) buildResponse() (Response, error) {
 	defer c.Abort()
 	if c.method == slowEchoMethod {
 		time.Sleep(time.Second)

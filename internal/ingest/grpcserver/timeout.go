@@ -9,7 +9,7 @@ func (r *request) hasExpired() bool { return r.timeout > 0 && time.Since(r.start
 
 // IsAbandoned implements Caller.
 func (r *request) IsAbandoned() bool {
-	return r.hasExpired() || !r.connection.writer.isStreamOpen(r.streamID)
+	return r.hasExpired() || r.isClosed.Load()
 }
 
 // parseTimeout returns the value of a grpc-timeout header, which is at least 1 ns, or 0 if text is invalid.

@@ -6,9 +6,14 @@ import (
 	"golang.org/x/net/http2"
 )
 
+// For closedWindowPeriod after a call was refused or had to wait, a stream has no window until its call is admitted.
+// The other messages then stay with the client, and an admitted one waits for one more round trip.
+const closedWindowPeriod = 5 * time.Second
+
 // grantWindow adds size to *consumed, and returns that to the client once it reaches half of windowSize.
 func (c *connection) grantWindow(streamID uint32, consumed *uint32, size, windowSize uint32) {
-	if *consumed += size; *consumed >= windowSize/2 {
+	*consumed += size
+	if *consumed >= windowSize/2 {
 		c.queueWindowUpdate(streamID, *consumed)
 		*consumed = 0
 	}
@@ -19,8 +24,10 @@ func (c *connection) closeStreamWindows(now time.Time) {
 	if c.windowClosedAt.IsZero() {
 		c.queueInitialWindow(0)
 		// The setting also shrinks the windows of open streams (RFC 9113, section 6.9.2).
-		for _, request := range c.requests {
-			c.queueWindowUpdate(request.streamID, streamWindowSize)
+		for _, request := range c.streams {
+			if request.isReceiving() {
+				c.queueWindowUpdate(request.streamID, streamWindowSize)
+			}
 		}
 	}
 	c.windowClosedAt = now
@@ -43,17 +50,18 @@ func (r *request) EndWait(refusal error) {
 	c := r.connection
 	c.resumeCount.Add(1)
 	c.calls.Go(func() {
-		c.lock <- struct{}{}
+		c.mutex.Lock()
 		c.resumeRequest(r, refusal)
-		<-c.lock
 		if c.resumeCount.Add(-1) == 0 {
-			c.writer.flushFrames()
+			c.flushAndUnlock()
+		} else {
+			c.mutex.Unlock()
 		}
 	})
 }
 
 func (c *connection) resumeRequest(request *request, refusal error) {
-	if request.call == nil {
+	if !request.isReceiving() {
 		return
 	}
 	if err := request.call.Resume(refusal); err != nil {
@@ -66,11 +74,9 @@ func (c *connection) resumeRequest(request *request, refusal error) {
 }
 
 func (c *connection) queueWindowUpdate(streamID, increment uint32) {
-	c.writer.queueFrame(func(f *http2.Framer) error { return f.WriteWindowUpdate(streamID, increment) })
+	_ = c.control.WriteWindowUpdate(streamID, increment)
 }
 
 func (c *connection) queueInitialWindow(size uint32) {
-	c.writer.queueFrame(func(f *http2.Framer) error {
-		return f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
-	})
+	_ = c.control.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
 }

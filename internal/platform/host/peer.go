@@ -1,7 +1,6 @@
 package host
 
 import (
-	"crypto/tls"
 	"net"
 	"time"
 )
@@ -16,9 +15,6 @@ type MonitoredConn interface {
 
 // GetMonitoredConn returns the MonitoredConn that carries conn, or nil if the system provides none.
 func GetMonitoredConn(conn net.Conn) MonitoredConn {
-	if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
-		conn = encrypted.NetConn()
-	}
-	monitored, _ := conn.(MonitoredConn)
+	monitored, _ := getSocket(conn).(MonitoredConn)
 	return monitored
 }

@@ -11,20 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// polledConn is a connection of a ReadBatcher.
-type polledConn struct {
-	*tcpConn
-	socket *polledSocket
-}
-
-func (c *polledConn) Read(buffer []byte) (int, error) {
-	count, err := c.tcpConn.Read(buffer)
-	if c.socket.taskReadSize.Add(int64(count)) >= backlogSize {
-		c.socket.poller.batcher.hasBacklog.Store(true)
-	}
-	return count, err
-}
-
 // polledSocket implements socket and readinessWaiter for a descriptor that a poller watches.
 type polledSocket struct {
 	poller     *poller
@@ -36,8 +22,12 @@ type polledSocket struct {
 	mutex            sync.Mutex
 	changed          sync.Cond
 	reading, writing direction
-	// isTask is true from the event that wakes the reader until a goroutine waits again.
+	// isTask is true from the event that wakes the reader until a goroutine waits again, or a worker has read all input.
 	isTask, isClosed bool
+	// served, unless nil, is read by the workers. isTask then gives one of them exclusive use of it.
+	served *polledConn
+	// hasNewEvent is true after an event during a task. hasHungUp is true once the peer's FIN or RST has arrived.
+	hasNewEvent, hasHungUp bool
 	// timer fires at timerExpiry, unless that is zero. It is not moved for a later deadline, which is the usual kind.
 	timer       *time.Timer
 	timerExpiry time.Time
@@ -50,12 +40,9 @@ type direction struct {
 	isWaiting bool
 }
 
-func newPolledSocket(poller *poller, descriptor int, conn net.Conn) *polledSocket {
-	s := &polledSocket{
-		poller: poller, descriptor: descriptor, localAddress: conn.LocalAddr(), remoteAddress: conn.RemoteAddr(),
-	}
+func (s *polledSocket) initialize(poller *poller, descriptor int, conn net.Conn) {
+	s.poller, s.descriptor, s.localAddress, s.remoteAddress = poller, descriptor, conn.LocalAddr(), conn.RemoteAddr()
 	s.changed.L = &s.mutex
-	return s
 }
 
 func (s *polledSocket) Control(action func(uintptr)) error {
@@ -86,22 +73,66 @@ func (s *polledSocket) repeatUntilDone(direction *direction, tryTransfer func(ui
 			return nil
 		}
 		s.scheduleWakeup(direction.deadline)
-		s.endTask()
+		s.endBlockingTask()
 		direction.isWaiting = true
 		s.changed.Wait()
 		direction.isWaiting = false
 	}
 }
 
-func (s *polledSocket) reportReadiness() {
+func (s *polledSocket) reportReadiness(events uint32) {
 	s.mutex.Lock()
+	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	if s.reading.isWaiting && !s.isTask && !s.isClosed {
-		s.isTask = true
-		s.taskReadSize.Store(0)
-		s.poller.batcher.BeginTask()
+		s.beginTask()
 	}
+	s.queueRead()
 	s.mutex.Unlock()
 	s.changed.Broadcast()
+}
+
+// startServing hands the reading of conn to the workers.
+func (s *polledSocket) startServing(conn *polledConn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endBlockingTask()
+	s.served, s.reading.deadline = conn, time.Time{}
+	s.queueRead()
+}
+
+// queueRead ensures that a worker reads a served socket after the call. It requires mutex.
+func (s *polledSocket) queueRead() {
+	switch {
+	case s.served == nil:
+	case s.isTask:
+		s.hasNewEvent = true
+	default:
+		s.beginTask()
+		s.poller.readers.AddTask(s.served)
+	}
+}
+
+// endRead follows a worker's read of count bytes. One that has not filled its buffer has emptied the socket, and
+// further input causes an event. Only the end of the input may then remain unread.
+func (s *polledSocket) endRead(count int, isFull, hasFailed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case hasFailed:
+		s.served = nil
+		s.endTask()
+	case isFull || s.hasNewEvent || s.hasHungUp && count > 0:
+		s.hasNewEvent = false
+		s.poller.readers.AddTask(s.served)
+	default:
+		s.endTask()
+	}
+}
+
+func (s *polledSocket) countRead(count int) {
+	if s.taskReadSize.Add(int64(count)) >= backlogSize {
+		s.poller.batcher.hasBacklog.Store(true)
+	}
 }
 
 // getLastArrival returns when the kernel last received data, to within its tick, or zero after Close.
@@ -117,10 +148,21 @@ func (s *polledSocket) getLastArrival() (arrival time.Time) {
 	return arrival
 }
 
+func (s *polledSocket) beginTask() {
+	s.isTask = true
+	s.taskReadSize.Store(0)
+	s.poller.batcher.BeginTask()
+}
+
 func (s *polledSocket) endTask() {
-	if s.isTask {
-		s.isTask = false
-		s.poller.batcher.EndTask()
+	s.isTask = false
+	s.poller.batcher.EndTask()
+}
+
+// endBlockingTask ends the task of a goroutine that reads with Read.
+func (s *polledSocket) endBlockingTask() {
+	if s.isTask && s.served == nil {
+		s.endTask()
 	}
 }
 
@@ -177,7 +219,8 @@ func (s *polledSocket) Close() error {
 	return s.runIfOpen(func() error {
 		s.isClosed = true
 		s.stopTimer()
-		s.endTask()
+		s.endBlockingTask()
+		s.queueRead() // The read fails, which ends serveInput.
 		s.changed.Broadcast()
 		return unix.Close(s.descriptor)
 	})

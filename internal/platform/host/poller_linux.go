@@ -4,12 +4,15 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"flowdedup/internal/platform/workerpool"
 )
 
 // poller watches sockets in place of the Go runtime, whose poller cannot be told to ignore them for a while.
@@ -19,6 +22,7 @@ import (
 type poller struct {
 	batcher     *ReadBatcher
 	isDeferring atomic.Bool
+	readers     *workerpool.Pool[*polledConn]
 
 	mutex        sync.Mutex
 	inner, outer int
@@ -29,7 +33,8 @@ type poller struct {
 }
 
 func newPoller(batcher *ReadBatcher) *poller {
-	return &poller{batcher: batcher, sockets: map[int32]*polledSocket{}}
+	readers := workerpool.New(runtime.GOMAXPROCS(0), (*polledConn).readInput)
+	return &poller{batcher: batcher, readers: readers, sockets: map[int32]*polledSocket{}}
 }
 
 // addConnection takes conn over. If the process has no descriptor to spare, the runtime keeps polling it.
@@ -41,13 +46,15 @@ func (p *poller) addConnection(conn *net.TCPConn) net.Conn {
 	}) != nil || err != nil {
 		return wrapConnection(conn)
 	}
-	socket := newPolledSocket(p, descriptor, conn)
-	if p.addSocket(socket) != nil {
+	polled := new(polledConn)
+	polled.socket.initialize(p, descriptor, conn)
+	polled.initialize(&polled.socket, &polled.socket)
+	if p.addSocket(&polled.socket) != nil {
 		_ = unix.Close(descriptor)
 		return wrapConnection(conn)
 	}
 	_ = conn.Close()
-	return &polledConn{tcpConn: newTCPConn(socket, socket), socket: socket}
+	return polled
 }
 
 func (p *poller) addSocket(socket *polledSocket) error {
@@ -58,7 +65,8 @@ func (p *poller) addSocket(socket *polledSocket) error {
 			return err
 		}
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLET, Fd: int32(socket.descriptor)}
+	const events = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	event := unix.EpollEvent{Events: events, Fd: int32(socket.descriptor)}
 	err := unix.EpollCtl(p.inner, unix.EPOLL_CTL_ADD, socket.descriptor, &event)
 	if err == nil {
 		p.sockets[event.Fd] = socket
@@ -145,7 +153,7 @@ func (p *poller) wakeReadySockets() (last *polledSocket) {
 		}
 		for _, event := range p.events[:count] {
 			if socket := p.sockets[event.Fd]; socket != nil {
-				socket.reportReadiness()
+				socket.reportReadiness(event.Events)
 				last = socket
 			}
 		}

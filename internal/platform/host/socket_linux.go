@@ -39,6 +39,8 @@ type tcpConn struct {
 	socket
 	waiter         readinessWaiter
 	reader, writer transfer
+	// queue, unless nil, takes the writes.
+	queue *writeQueue
 }
 
 // transfer is the state of a connection's current read or write. Keeping it there avoids allocations.
@@ -49,18 +51,21 @@ type transfer struct {
 	inlineVector [1]unix.Iovec
 	byteCount    int
 	errno        syscall.Errno
-	tryTransfer  func(descriptor uintptr) bool
+	// mayWait is false if the transfer ends once the socket is not ready.
+	mayWait     bool
+	tryTransfer func(descriptor uintptr) bool
 }
 
 func wrapConnection(conn *net.TCPConn) net.Conn {
 	raw, _ := conn.SyscallConn() // It fails only for a nil connection.
-	return newTCPConn(conn, raw)
+	wrapped := new(tcpConn)
+	wrapped.initialize(conn, raw)
+	return wrapped
 }
 
-func newTCPConn(socket socket, waiter readinessWaiter) *tcpConn {
-	c := &tcpConn{socket: socket, waiter: waiter}
+func (c *tcpConn) initialize(socket socket, waiter readinessWaiter) {
+	c.socket, c.waiter = socket, waiter
 	c.reader.tryTransfer, c.writer.tryTransfer = c.reader.tryRead, c.writer.tryWrite
-	return c
 }
 
 // SetLinger is that of net.TCPConn. A connection of a ReadBatcher does not support it.
@@ -71,28 +76,44 @@ func (c *tcpConn) SetLinger(seconds int) error {
 	return errors.ErrUnsupported
 }
 
-func (c *tcpConn) Read(buffer []byte) (int, error) {
-	count, err := c.reader.transferBuffers(c.waiter.Read, buffer)
-	if count == 0 && err == nil && len(buffer) > 0 {
-		return 0, io.EOF
-	}
+func (c *tcpConn) Read(buffer []byte) (int, error) { return c.readSocket(buffer, true) }
+
+// tryRead returns 0 and nil if there is no input.
+func (c *tcpConn) tryRead(buffer []byte) (int, error) { return c.readSocket(buffer, false) }
+
+func (c *tcpConn) readSocket(buffer []byte, mayWait bool) (int, error) {
+	count, err := c.reader.transferBuffers(c.waiter.Read, mayWait, buffer)
 	return count, c.wrapError("read", err)
 }
 
 func (c *tcpConn) Write(data []byte) (int, error) {
-	count, err := c.writer.transferBuffers(c.waiter.Write, data)
+	if c.queue != nil {
+		return c.queue.Write(data)
+	}
+	return c.writeSocket(data, true)
+}
+
+func (c *tcpConn) writeSocket(data []byte, mayWait bool) (int, error) {
+	count, err := c.writer.transferBuffers(c.waiter.Write, mayWait, data)
 	return count, c.wrapError("write", err)
+}
+
+// attachQueue makes all later calls of Write return at once, including those that crypto/tls makes during a read.
+func (c *tcpConn) attachQueue(queue *writeQueue) {
+	c.queue = queue
+	queue.tryWrite = func(data []byte) (int, error) { return c.writeSocket(data, false) }
+	queue.writeAll = func(data []byte) (int, error) { return c.writeSocket(data, true) }
 }
 
 // WriteBuffers writes the concatenation of buffers without copying them.
 func (c *tcpConn) WriteBuffers(buffers net.Buffers) error {
-	_, err := c.writer.transferBuffers(c.waiter.Write, buffers...)
+	_, err := c.writer.transferBuffers(c.waiter.Write, true, buffers...)
 	return c.wrapError("write", err)
 }
 
 func (c *tcpConn) wrapError(operation string, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, io.EOF) {
+		return err
 	}
 	if wrapped, ok := errors.AsType[*net.OpError](err); ok {
 		err = wrapped.Err
@@ -100,10 +121,12 @@ func (c *tcpConn) wrapError(operation string, err error) error {
 	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }
 
-func (t *transfer) transferBuffers(repeatUntilDone func(func(uintptr) bool) error, buffers ...[]byte) (int, error) {
+func (t *transfer) transferBuffers(
+	repeatUntilDone func(func(uintptr) bool) error, mayWait bool, buffers ...[]byte,
+) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.vectors, t.byteCount, t.errno = t.inlineVector[:0], 0, 0
+	t.vectors, t.byteCount, t.errno, t.mayWait = t.inlineVector[:0], 0, 0, mayWait
 	for _, buffer := range buffers {
 		if len(buffer) > 0 {
 			t.vectors = append(t.vectors, makeVector(buffer))
@@ -114,8 +137,12 @@ func (t *transfer) transferBuffers(repeatUntilDone func(func(uintptr) bool) erro
 	}
 	err := repeatUntilDone(t.tryTransfer)
 	t.vectors, t.inlineVector[0].Base = nil, nil // An idle connection must not keep buffers alive.
-	if err == nil && t.errno != 0 {
+	switch {
+	case err != nil, t.errno == unix.EAGAIN:
+	case t.errno != 0:
 		err = t.errno
+	case t.byteCount == 0: // Only a read can succeed without a byte.
+		err = io.EOF
 	}
 	return t.byteCount, err
 }
@@ -128,14 +155,14 @@ func makeVector(buffer []byte) unix.Iovec {
 
 func (t *transfer) tryRead(descriptor uintptr) bool {
 	t.runSystemCall(unix.SYS_RECVMSG, descriptor, unix.MSG_DONTWAIT)
-	return t.errno != unix.EAGAIN
+	return t.errno != unix.EAGAIN || !t.mayWait
 }
 
 func (t *transfer) tryWrite(descriptor uintptr) bool {
 	for len(t.vectors) > 0 {
 		count := t.runSystemCall(unix.SYS_SENDMSG, descriptor, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 		if t.errno != 0 {
-			return t.errno != unix.EAGAIN
+			return t.errno != unix.EAGAIN || !t.mayWait
 		}
 		for len(t.vectors) > 0 && count >= int(t.vectors[0].Len) {
 			count, t.vectors = count-int(t.vectors[0].Len), t.vectors[1:]

@@ -6,6 +6,8 @@ package priority
 import (
 	"runtime"
 	"time"
+
+	"flowdedup/internal/platform/workerpool"
 )
 
 const (
@@ -23,7 +25,8 @@ const (
 // Gate is safe for concurrent use. A nil Gate delays nothing.
 type Gate struct {
 	coreCount                    int
-	scans                        scanQueue
+	scans                        *workerpool.Pool[Scan]
+	burst                        burstDetector
 	scanSlices, backgroundSlices *timeSliceQueue
 	maintenance                  maintenanceQueue
 	transfers                    transferPacer
@@ -40,11 +43,11 @@ func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Sch
 	backgroundSlices := newTimeSliceQueue(backgroundScheduler, scanSlices, backgroundPercent, burstTimeout)
 	g := &Gate{
 		coreCount:        coreCount,
-		scans:            scanQueue{slotCount: max(coreCount, minScanSlots)},
 		scanSlices:       scanSlices,
 		backgroundSlices: backgroundSlices,
 		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},
 	}
+	g.scans = workerpool.New(max(coreCount, minScanSlots), g.runScan)
 	backgroundSlices.areCommitsOnTime = g.transfers.isUnpaced
 	return g
 }
@@ -55,33 +58,6 @@ func (g *Gate) GetCoreCount() int {
 		return 1
 	}
 	return g.coreCount
-}
-
-// BeginScan waits, in call order, until fewer requests are being scanned than there are cores. The others stay out
-// of the run queue, in which every step of a commit would wait for all of them.
-func (g *Gate) BeginScan() {
-	if g == nil {
-		return
-	}
-	// Scans run to completion, so the slots would never fill if their holders did not yield during a burst.
-	if isBurst := g.scans.acquireSlot(); isBurst {
-		g.scanSlices.waitWithShare(min(scanPercent, 100-g.backgroundSlices.sharePercent.Load()))
-	}
-}
-
-// EndScan must follow each BeginScan.
-func (g *Gate) EndScan() {
-	if g != nil {
-		g.scans.releaseSlot()
-	}
-}
-
-// GetScanDelay returns the time for which the oldest request has waited in BeginScan.
-func (g *Gate) GetScanDelay() time.Duration {
-	if g == nil {
-		return 0
-	}
-	return g.scans.getDelay()
 }
 
 // WaitForScanBacklog waits, for at most timeout, while scans are queued for longer than in an ordinary read batch.

@@ -97,15 +97,36 @@ func TestLastingBacklogLeavesTheBackgroundShare(t *testing.T) {
 	})
 }
 
+type scanFunction func()
+
+func (f scanFunction) RunScan() { f() }
+
+// runScan returns when scan has run in a slot of gate.
+func runScan(gate *Gate, scan func()) {
+	done := make(chan struct{})
+	gate.QueueScan(scanFunction(func() {
+		defer close(done)
+		scan()
+	}))
+	<-done
+}
+
+// queueBlockedScans queues count scans, each of which ends with one receive from the result.
+func queueBlockedScans(gate *Gate, count int) chan<- struct{} {
+	ends := make(chan struct{})
+	for range count {
+		gate.QueueScan(scanFunction(func() { <-ends }))
+	}
+	synctest.Wait()
+	return ends
+}
+
 func TestScansLeaveTheShareOfUrgentBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for urgency, expected := range map[float64]int{0: scanPercent, 1: 100 - urgentPercent} {
 			gate := NewGateWithSchedulers(1, &fakeScheduler{backlogEnd: time.Now().Add(time.Hour)}, nil)
 			gate.SetUrgency(urgency)
-			require.InDelta(t, expected, measurePercent(func() {
-				gate.BeginScan()
-				gate.EndScan()
-			}), 2)
+			require.InDelta(t, expected, measurePercent(func() { runScan(gate, func() {}) }), 2)
 		}
 	})
 }
@@ -174,23 +195,22 @@ func TestPebbleYieldsInFlushesButNotInCommits(t *testing.T) {
 func TestQueuedScansRunInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newGateWithBacklog(0)
-		for range gate.scans.slotCount {
-			gate.BeginScan()
-		}
+		ends := queueBlockedScans(gate, minScanSlots)
+		defer close(ends)
 		const scanCount, scanTime = 10, 10 * time.Millisecond
 		var order []int
 		var scans sync.WaitGroup
 		for index := range scanCount {
 			scans.Go(func() {
-				gate.BeginScan()
-				defer gate.EndScan()
-				order = append(order, index)
-				time.Sleep(scanTime)
+				runScan(gate, func() {
+					order = append(order, index)
+					time.Sleep(scanTime)
+				})
 			})
 			time.Sleep(scanTime)
 		}
 		require.Equal(t, scanCount*scanTime, gate.GetScanDelay())
-		gate.EndScan()
+		ends <- struct{}{}
 		scans.Wait()
 		require.True(t, slices.IsSorted(order), "order %v", order)
 		require.Zero(t, gate.GetScanDelay())
@@ -200,13 +220,12 @@ func TestQueuedScansRunInOrder(t *testing.T) {
 func TestWaitForScanBacklogEndsWithTheBacklogOrTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, startTime := newGateWithBacklog(0), time.Now()
-		for range gate.scans.slotCount + 1 {
-			go gate.BeginScan()
-		}
+		ends := queueBlockedScans(gate, minScanSlots+1)
+		defer close(ends)
 		time.Sleep(time.Second)
 		gate.WaitForScanBacklog(time.Second)
 		require.InDelta(t, 2*time.Second, time.Since(startTime), float64(minBurstTime))
-		time.AfterFunc(time.Second, gate.EndScan)
+		time.AfterFunc(time.Second, func() { ends <- struct{}{} })
 		gate.WaitForScanBacklog(time.Hour)
 		require.InDelta(t, 3*time.Second, time.Since(startTime), float64(2*minBurstTime))
 	})
@@ -217,14 +236,10 @@ func TestBurstOfScansRunsAfterCommitsAndBeforeBackgroundWork(t *testing.T) {
 		backlogEnd := time.Now().Add(minBurstTime + 2*pollInterval)
 		gate := NewGateWithSchedulers(1,
 			&fakeScheduler{backlogEnd: backlogEnd}, &fakeScheduler{backlogEnd: backlogEnd.Add(-pollInterval)})
-		for startTime := time.Now(); time.Since(startTime) < minBurstTime; gate.EndScan() {
-			gate.BeginScan()
-			time.Sleep(timeSlice)
+		for startTime := time.Now(); time.Since(startTime) < minBurstTime; {
+			runScan(gate, func() { time.Sleep(timeSlice) })
 		}
-		go func() {
-			gate.BeginScan()
-			assert.Equal(t, backlogEnd, time.Now())
-		}()
+		gate.QueueScan(scanFunction(func() { assert.Equal(t, backlogEnd, time.Now()) }))
 		synctest.Wait()
 		require.InDelta(t, 2*pollInterval, measureYield(gate), float64(timeSlice))
 	})
@@ -234,19 +249,19 @@ func TestScansThatNeverBlockLeaveTheRunQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	gate := NewGate()
 	// Preemptions alone do not fill this many slots.
-	gate.scans.slotCount = 64
+	gate.scans.SetLimit(64)
 	var hasQueued atomic.Bool
 	var scans sync.WaitGroup
 	for range 1000 {
 		scans.Go(func() {
-			gate.BeginScan()
-			defer gate.EndScan()
-			hasQueued.CompareAndSwap(false, gate.GetScanDelay() > 0)
-			for startTime := time.Now(); !hasQueued.Load(); {
-				if time.Since(startTime) > time.Millisecond {
-					break
+			runScan(gate, func() {
+				hasQueued.CompareAndSwap(false, gate.GetScanDelay() > 0)
+				for startTime := time.Now(); !hasQueued.Load(); {
+					if time.Since(startTime) > time.Millisecond {
+						break
+					}
 				}
-			}
+			})
 		})
 	}
 	scans.Wait()

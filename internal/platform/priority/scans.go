@@ -2,7 +2,10 @@ package priority
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"flowdedup/internal/platform/callstack"
 )
 
 // Scans are in a burst once they have run for minBurstTime without a gap of minIdleTime. An ordinary read batch is
@@ -16,83 +19,76 @@ const (
 // Yielding starts them one at a time, which stopped a node at about three busy cores (journal/single-node.md).
 const processorsPerReserve = 4
 
-// scanQueue limits the concurrent scans, and starts the waiting ones in arrival order.
-type scanQueue struct {
-	mutex sync.Mutex
-	// activeCount exceeds slotCount only after that has decreased, until enough scans have ended.
-	slotCount, activeCount int
-	// hasReserve is true if slotCount leaves processors free.
-	hasReserve         bool
-	waiters            []scanWaiter
-	busySince, lastEnd time.Time
+// Scan is the CPU work of one request.
+type Scan interface{ RunScan() }
+
+// QueueScan runs scan on another goroutine, in call order, once fewer requests are being scanned than there are cores.
+// The others stay out of the run queue, in which every step of a commit would wait for all of them.
+func (g *Gate) QueueScan(scan Scan) {
+	if g == nil {
+		go func() {
+			callstack.Grow()
+			scan.RunScan()
+		}()
+		return
+	}
+	g.scans.AddTask(scan)
 }
 
-type scanWaiter struct {
-	queuedAt time.Time
-	// started receives the result of acquireSlot.
-	started chan bool
+func (g *Gate) runScan(scan Scan) {
+	if !g.burst.hasReserve.Load() {
+		defer g.burst.endScan()
+		if isBurst := g.burst.beginScan(); isBurst {
+			g.scanSlices.waitWithShare(min(scanPercent, 100-g.backgroundSlices.sharePercent.Load()))
+		}
+	}
+	scan.RunScan()
+}
+
+// GetScanDelay returns the time for which the oldest request has waited for the start of its scan.
+func (g *Gate) GetScanDelay() time.Duration {
+	if g == nil {
+		return 0
+	}
+	return g.scans.GetDelay()
 }
 
 // SetProcessorCount follows a change of GOMAXPROCS.
 func (g *Gate) SetProcessorCount(count int) {
-	if g != nil {
-		g.scans.setSlotCount(count, max(g.coreCount, minScanSlots))
+	if g == nil {
+		return
 	}
+	slotCount, hasReserve := max(g.coreCount, minScanSlots), count >= processorsPerReserve
+	if hasReserve {
+		slotCount = min(slotCount, count-count/processorsPerReserve)
+	}
+	g.burst.hasReserve.Store(hasReserve)
+	g.scans.SetLimit(slotCount)
 }
 
-func (q *scanQueue) setSlotCount(processorCount, maxSlotCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.hasReserve = processorCount >= processorsPerReserve
-	q.slotCount = maxSlotCount
-	if q.hasReserve {
-		q.slotCount = min(maxSlotCount, processorCount-processorCount/processorsPerReserve)
-	}
-	q.startWaiters(time.Now())
+// burstDetector follows the scans that run without a reserve of processors.
+type burstDetector struct {
+	hasReserve atomic.Bool
+
+	mutex              sync.Mutex
+	activeCount        int
+	busySince, lastEnd time.Time
 }
 
-func (q *scanQueue) acquireSlot() (mustYield bool) {
-	q.mutex.Lock()
+func (d *burstDetector) beginScan() (isBurst bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	now := time.Now()
-	if q.activeCount == 0 && now.Sub(q.lastEnd) >= minIdleTime {
-		q.busySince = now
+	if d.activeCount == 0 && now.Sub(d.lastEnd) >= minIdleTime {
+		d.busySince = now
 	}
-	if q.activeCount < q.slotCount {
-		defer q.mutex.Unlock()
-		return q.startScan(now)
-	}
-	started := make(chan bool, 1)
-	q.waiters = append(q.waiters, scanWaiter{queuedAt: now, started: started})
-	q.mutex.Unlock()
-	return <-started
+	d.activeCount++
+	return now.Sub(d.busySince) >= minBurstTime
 }
 
-func (q *scanQueue) releaseSlot() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.activeCount--
-	q.lastEnd = time.Now()
-	q.startWaiters(q.lastEnd)
-}
-
-// startWaiters restores the invariant that no scan waits while a slot is free.
-func (q *scanQueue) startWaiters(now time.Time) {
-	for len(q.waiters) > 0 && q.activeCount < q.slotCount {
-		q.waiters[0].started <- q.startScan(now)
-		q.waiters = q.waiters[1:]
-	}
-}
-
-func (q *scanQueue) startScan(now time.Time) (mustYield bool) {
-	q.activeCount++
-	return !q.hasReserve && now.Sub(q.busySince) >= minBurstTime
-}
-
-func (q *scanQueue) getDelay() time.Duration {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.waiters) == 0 {
-		return 0
-	}
-	return time.Since(q.waiters[0].queuedAt)
+func (d *burstDetector) endScan() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.activeCount--
+	d.lastEnd = time.Now()
 }

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,23 +11,25 @@ import (
 
 func TestScansLeaveProcessorsFreeInsteadOfYielding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var queue scanQueue
-		// fillSlots starts scans in a burst until all slots are occupied, and ends them.
-		fillSlots := func() (count int, mustYield bool) {
-			for ; queue.activeCount < queue.slotCount; count++ {
-				mustYield = queue.acquireSlot()
+		const coreCount = 16
+		scheduler := new(fakeScheduler)
+		gate := NewGateWithSchedulers(coreCount, scheduler, nil)
+		for _, step := range []struct{ processorCount, slotCount int }{{16, 12}, {4, 3}, {8, 6}, {2, 16}, {1, 16}} {
+			gate.SetProcessorCount(step.processorCount)
+			scheduler.callCount.Store(0)
+			var startedCount atomic.Int64
+			ends := make(chan struct{})
+			for range coreCount + 1 {
+				gate.QueueScan(scanFunction(func() {
+					startedCount.Add(1)
+					<-ends
+				}))
 				time.Sleep(minBurstTime)
 			}
-			for range count {
-				queue.releaseSlot()
-			}
-			return count, mustYield
-		}
-		for _, step := range []struct{ processorCount, slotCount int }{{16, 12}, {4, 3}, {8, 6}, {2, 16}, {1, 16}} {
-			queue.setSlotCount(step.processorCount, 16)
-			count, mustYield := fillSlots()
-			require.Equal(t, step.slotCount, count)
-			require.Equal(t, step.processorCount < 4, mustYield)
+			require.EqualValues(t, step.slotCount, startedCount.Load())
+			require.Equal(t, step.processorCount < 4, scheduler.callCount.Load() > 0)
+			close(ends)
+			synctest.Wait()
 		}
 	})
 }
@@ -34,26 +37,25 @@ func TestScansLeaveProcessorsFreeInsteadOfYielding(t *testing.T) {
 func TestQueuedScansStopYieldingOnceProcessorsAreAdded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const coreCount, waitingCount = 8, 20
-		gate := NewGateWithSchedulers(coreCount, nil, nil)
+		scheduler := new(fakeScheduler)
+		gate := NewGateWithSchedulers(coreCount, scheduler, nil)
 		gate.SetProcessorCount(2)
-		yieldResults := make(chan bool, coreCount+waitingCount)
-		for range coreCount + waitingCount {
-			go func() { yieldResults <- gate.scans.acquireSlot() }()
+		ends := queueBlockedScans(gate, coreCount)
+		var startedCount atomic.Int64
+		for range waitingCount {
+			gate.QueueScan(scanFunction(func() { startedCount.Add(1) }))
 		}
 		time.Sleep(minBurstTime)
-		for range coreCount {
-			<-yieldResults
-		}
 
 		gate.SetProcessorCount(coreCount)
 		for range coreCount / processorsPerReserve {
-			gate.EndScan()
+			ends <- struct{}{}
 		}
 		synctest.Wait()
-		require.Empty(t, yieldResults, "the first scans that end free the reserved processors")
-		for range waitingCount {
-			gate.EndScan()
-			require.False(t, <-yieldResults)
-		}
+		require.Zero(t, startedCount.Load(), "the first scans that end free the reserved processors")
+		close(ends)
+		synctest.Wait()
+		require.EqualValues(t, waitingCount, startedCount.Load())
+		require.Zero(t, scheduler.callCount.Load())
 	})
 }

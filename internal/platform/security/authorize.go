@@ -1,6 +1,7 @@
 package security
 
 import (
+	"crypto/subtle"
 	"crypto/tls"
 	"net/http"
 	"slices"
@@ -34,16 +35,37 @@ func (e denialError) GRPCStatus() *status.Status {
 	return status.New(codes.Unauthenticated, e.Error())
 }
 
+// Grant caches the last successful authorization of one connection, for one right. The zero value is empty.
+type Grant struct {
+	// generation is that of the snapshot.
+	generation    uint64
+	authorization string
+	// The Grant ends at refreshTime, or at the wall-clock time expiry unless that is zero.
+	refreshTime, expiry time.Time
+}
+
+func (g *Grant) isValid(current *snapshot, authorization string) bool {
+	now := time.Now()
+	return g.generation == current.generation && now.Before(g.refreshTime) && (g.expiry.IsZero() || now.Before(g.expiry)) &&
+		subtle.ConstantTimeCompare([]byte(g.authorization), []byte(authorization)) == 1
+}
+
 // Authorize returns nil if the bearer token in the header value authorization, or the client certificate in state,
-// has right. An error has the gRPC status UNAUTHENTICATED or PERMISSION_DENIED.
-func (g *Guard) Authorize(right credential.Right, authorization string, state *tls.ConnectionState) error {
+// has right. An error has the gRPC status UNAUTHENTICATED or PERMISSION_DENIED. grant belongs to the connection.
+func (g *Guard) Authorize(right credential.Right, authorization string, state *tls.ConnectionState, grant *Grant) error {
 	current := g.current.Load()
+	if grant.isValid(current, authorization) {
+		return nil
+	}
 	tokenRights, isTokenKnown := current.getTokenRights(authorization)
 	subjectRights, isSubjectKnown := current.getSubjectRights(state)
+	var expiry time.Time
 	if isSubjectKnown {
 		g.clientExpiries.recordUse(state.PeerCertificates[0])
+		expiry = state.PeerCertificates[0].NotAfter
 	}
 	if slices.Contains(tokenRights, right) || slices.Contains(subjectRights, right) {
+		*grant = Grant{current.generation, authorization, time.Now().Add(useRefreshInterval), expiry}
 		return nil
 	}
 	g.deniedRequests.WithLabelValues(string(right)).Inc()
@@ -74,7 +96,7 @@ func (g *Guard) RequireRight(right credential.Right, next http.Handler) http.Han
 		if _, password, ok := request.BasicAuth(); ok {
 			authorization = "Bearer " + password
 		}
-		switch err := g.Authorize(right, authorization, request.TLS); status.Code(err) {
+		switch err := g.Authorize(right, authorization, request.TLS, new(Grant)); status.Code(err) {
 		case codes.OK:
 			next.ServeHTTP(writer, request)
 		case codes.PermissionDenied:

@@ -81,7 +81,10 @@ func (g *Guard) Run(ctx context.Context) error {
 			g.isReloadFailing.Set(1)
 			continue
 		}
-		if previous := g.current.Swap(next); !previous.certificate.Leaf.Equal(next.certificate.Leaf) {
+		previous := g.current.Load()
+		next.setGeneration(previous)
+		g.current.Store(next)
+		if !previous.certificate.Leaf.Equal(next.certificate.Leaf) {
 			g.config.Logger.Info("loaded a new certificate", "expiry", next.expiry)
 		}
 		lastFailure = ""

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -20,6 +21,17 @@ type snapshot struct {
 	pool              *x509.CertPool
 	tokenRights       map[credential.TokenHash][]credential.Right
 	subjectRights     map[string][]credential.Right
+	// generation changes with the authorities and the rights, which ends every Grant.
+	generation uint64
+}
+
+// setGeneration follows the reading of a snapshot that replaces previous.
+func (s *snapshot) setGeneration(previous *snapshot) {
+	s.generation = previous.generation
+	if !s.pool.Equal(previous.pool) || !maps.EqualFunc(s.tokenRights, previous.tokenRights, slices.Equal) ||
+		!maps.EqualFunc(s.subjectRights, previous.subjectRights, slices.Equal) {
+		s.generation++
+	}
 }
 
 func readSnapshot(directory string) (*snapshot, error) {
