@@ -129,9 +129,18 @@ type Snapshot struct {
 	Services       map[string]durableHistory
 }
 
-// IsAheadOfPace reports whether the new flows of a service alone have exceeded the store's pace. s may be nil.
-func (s *Snapshot) IsAheadOfPace(name string) bool {
-	return s != nil && s.Services[name].Levels[newFlowsBucket] > 0
+// ListAheadOfPace returns the services whose new flows alone have exceeded the store's pace. s may be nil.
+func (s *Snapshot) ListAheadOfPace() map[string]bool {
+	if s == nil {
+		return nil
+	}
+	names := map[string]bool{}
+	for name, history := range s.Services {
+		if history.Levels[newFlowsBucket] > 0 {
+			names[name] = true
+		}
+	}
+	return names
 }
 
 // takeSnapshot selects the services with the largest part of a bucket or of the cluster's baseline.

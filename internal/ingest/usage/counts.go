@@ -64,6 +64,7 @@ func (m *Meter) advanceCountInterval() {
 			known.counts = [2]Counts{1: known.counts[0]}
 			if start.Sub(known.activeAt) > nameExpiry {
 				delete(m.services, hash)
+				known.countedTraces = countedTraces{} // It then leaves activeServices.
 			}
 		}
 	}

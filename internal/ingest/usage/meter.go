@@ -4,6 +4,7 @@ package usage
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,18 +27,21 @@ const (
 
 // service is the state of one service on this node.
 type service struct {
+	// The fields that measureBatch uses share a cache line.
 	name string
+	// indexInRequest is the service's index in measurement.offers, if that entry names it.
+	indexInRequest int
+	// lookupCredit is the number of further spans whose labels are all looked up.
+	lookupCredit int
+	// isActive is true while the service is in Meter.activeServices.
+	isActive bool
+
 	// usage is the amount since Meter.measuredAt.
-	usage quota.Usage
+	usage     quota.Usage
+	soleTrace soleTrace
 	// counts has the current and the previous count interval.
 	counts        [2]Counts
-	soleTrace     soleTrace
 	countedTraces countedTraces
-	// indexInRequest is the service's index in the result of measureBatch, if that entry names it.
-	indexInRequest int
-	// lookupCredit is the number of further spans whose labels are all looked up. isAheadOfPace makes it unbounded.
-	lookupCredit  int
-	isAheadOfPace bool
 	// activeAt is the end of the last count interval in which the service had spans, or the time of its first span.
 	activeAt model.Time
 }
@@ -50,7 +54,10 @@ type Meter struct {
 
 	mutex    sync.Mutex
 	services map[summary.ServiceHash]*service
-	offers   []offer
+	// activeServices has those with usage or with counted traces, so that a report need not visit the others.
+	activeServices []*service
+	// aheadOfPace has the names for which all labels are looked up.
+	aheadOfPace map[string]bool
 	// requestNumber counts the offered requests.
 	requestNumber uint64
 	// largeTraces finds the constant IDs of which none has most spans of its service, as when each host has its own.
@@ -97,6 +104,13 @@ func (m *Meter) getService(described summary.Service) *service {
 	return added
 }
 
+// markActive requires mutex, and accompanies each change of known.usage.
+func (m *Meter) markActive(known *service) {
+	if !known.isActive {
+		known.isActive, m.activeServices = true, append(m.activeServices, known)
+	}
+}
+
 // GetReport returns the measurements of the last complete interval. The caller must not modify their maps.
 // totalWritten is the stored size of all traces that RecordStoredTrace has had.
 func (m *Meter) GetReport(totalWritten int64) quota.Report {
@@ -109,7 +123,7 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 		return *m.report
 	}
 	var total quota.Usage
-	for _, known := range m.services {
+	for _, known := range m.activeServices {
 		known.countedTraces.endIdleTraces(now)
 		known.usage[quota.EndedSpans], known.usage[quota.ResumedSpans] = known.countedTraces.takeCorrections()
 		total.Add(&known.usage, 1)
@@ -124,12 +138,14 @@ func (m *Meter) GetReport(totalWritten int64) quota.Report {
 		return rates
 	}
 	addRates(&report.Total, total)
-	for _, known := range m.services {
+	for _, known := range m.activeServices {
 		if hasLargeShare(&known.usage, &total) || limits[known.name] != nil && known.usage != (quota.Usage{}) {
 			report.Services[known.name] = addRates(cmp.Or(report.Services[known.name], new(quota.Usage)), known.usage)
 		}
-		known.usage, known.isAheadOfPace = quota.Usage{}, state.ServiceHistory.IsAheadOfPace(known.name)
+		known.usage, known.isActive = quota.Usage{}, len(known.countedTraces.traces) > 0
 	}
+	m.activeServices = slices.DeleteFunc(m.activeServices, func(known *service) bool { return !known.isActive })
+	m.aheadOfPace = state.ServiceHistory.ListAheadOfPace()
 	for name, amounts := range m.constantTraces {
 		if amounts.HasRepeatedSpanShare(&total) || limits[name] != nil {
 			report.Services[name] = addRates(new(quota.Usage), *amounts)

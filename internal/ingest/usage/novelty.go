@@ -19,8 +19,6 @@ const (
 // labels cannot make another's look new.
 type noveltyTable struct {
 	sets [][noveltyWayCount]uint32
-	// salt is mixed into the labels, so that each value selects a set of keys of its own.
-	salt uint64
 }
 
 // newNoveltyTable returns a table of at most maxSize bytes.
@@ -41,8 +39,12 @@ const (
 	ignored
 )
 
+func (t *noveltyTable) getSet(key uint64) *[noveltyWayCount]uint32 {
+	return &t.sets[key&uint64(len(t.sets)-1)]
+}
+
 func (t *noveltyTable) addKey(key, occurrence uint64) novelty {
-	set, tag := &t.sets[key&uint64(len(t.sets)-1)], uint32(key>>32)|occurrenceMask
+	set, tag := t.getSet(key), uint32(key>>32)|occurrenceMask
 	for _, entry := range set {
 		if entry == tag {
 			return recurring

@@ -2,8 +2,8 @@ package usage
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,22 +21,6 @@ const (
 	lookupRatio = 16
 )
 
-// offer is the part of one service, or of the shared quota, in one request.
-type offer struct {
-	*service
-	// minNovelty is the least novelty of a span that counts as novel.
-	minNovelty novelty
-
-	spanCount, novelSpanCount, novelTraceCount, hubLinkCount int
-	repeatedRuns                                             []repeatedRun
-	// novelTraceID is that of the last run with a novel span.
-	novelTraceID model.TraceID
-	majority     majorityTrace
-	// size is in bytes.
-	size       int
-	isRejected bool
-}
-
 // Rejection lists the services whose spans a request must not save.
 type Rejection struct {
 	// Services is indexed by quota.NormalizeName.
@@ -51,15 +35,23 @@ type Rejection struct {
 // RecordRequest measures a request of requestSize bytes without compression, whose scan has filled batch.
 func (m *Meter) RecordRequest(requestSize int, batch *summary.Batch) (rejection Rejection) {
 	limits := m.view.GetState().ServiceLimits
+	measured := m.measureBatch(batch, m.offeredLabels, 0)
+	defer measurements.Put(measured)
+	measured.setOfferSizes(requestSize, batch)
+	now := time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.requestNumber++
-	offers := m.measureBatch(batch, m.offeredLabels)
-	m.setOfferSizes(requestSize, batch)
-	for index := range offers {
-		offered := &offers[index]
+	measured.addLabels(m.offeredLabels)
+	m.addRepeatedIDs(measured)
+	for index := range measured.offers {
+		offered := &measured.offers[index]
+		if offered.spanCount == 0 {
+			continue
+		}
+		m.markActive(offered.service)
 		offered.chargeService()
-		limitName := m.chargeRepeatedSpans(offered, limits)
+		limitName := m.chargeRepeatedSpans(offered, limits, now)
 		limit := limits[limitName]
 		if limit.IsActive() && !admission.IsInShare(m.view.GetTime(), limit.AdmittedShare) {
 			offered.isRejected = true
@@ -73,7 +65,7 @@ func (m *Meter) RecordRequest(requestSize int, batch *summary.Batch) (rejection 
 		}
 	}
 	if len(rejection.LimitNames) > 0 {
-		m.recordRejectedSpans(batch, &rejection)
+		m.recordRejectedSpans(measured, batch, &rejection)
 	}
 	return rejection
 }
@@ -86,10 +78,10 @@ func (r *Rejection) addLimit(serviceName, limitName string, limit *quota.Limit) 
 }
 
 // recordRejectedSpans counts the rejected offers, and adds their services and traces to rejection. It requires mutex.
-func (m *Meter) recordRejectedSpans(batch *summary.Batch, rejection *Rejection) {
+func (m *Meter) recordRejectedSpans(measured *measurement, batch *summary.Batch, rejection *Rejection) {
 	isRetry := m.offeredLabels.addKey(xxh3.Hash(batch.Runs), 0) != novel
-	for index := range m.offers {
-		if offered := &m.offers[index]; offered.isRejected {
+	for index := range measured.offers {
+		if offered := &measured.offers[index]; offered.isRejected {
 			offered.counts[0].SpansRefused += uint64(offered.spanCount)
 			if isRetry {
 				offered.usage[quota.RetriedSpans] += float64(offered.spanCount)
@@ -98,8 +90,8 @@ func (m *Meter) recordRejectedSpans(batch *summary.Batch, rejection *Rejection) 
 	}
 	rejection.Services = map[string]bool{}
 	isRejected := map[summary.ServiceHash]bool{}
-	for _, described := range batch.Services {
-		if offered := m.findOffer(m.getService(described)); offered != nil && offered.isRejected {
+	for index, described := range batch.Services {
+		if measured.getOffer(index).isRejected {
 			rejection.Services[quota.NormalizeName(described.Name)], isRejected[described.Hash] = true, true
 		}
 	}
@@ -110,93 +102,17 @@ func (m *Meter) recordRejectedSpans(batch *summary.Batch, rejection *Rejection) 
 	}
 }
 
-// setOfferSizes requires mutex. A single service also gets the bytes of resources without accepted spans.
-func (m *Meter) setOfferSizes(requestSize int, batch *summary.Batch) {
-	if len(m.offers) == 1 {
-		m.offers[0].size = requestSize
-		return
-	}
-	for index, described := range batch.Services {
-		m.findOffer(m.getService(described)).size += batch.ServiceSizes[index]
-	}
-}
-
-// measureBatch returns an offer for each service of batch. It requires mutex, which also protects the result.
-func (m *Meter) measureBatch(batch *summary.Batch, labels *noveltyTable) []offer {
-	m.offers = m.offers[:0]
-	// Only a stored trace is whole, and so shows which ignored spans are part of its flow.
-	var parentIDs map[uint64]bool
-	if labels == m.storedLabels {
-		parentIDs = batch.ListParentIDs()
-	}
-	var current *offer
-	// batch.Services has an entry for each change of the service between runs.
-	remaining := batch.Services
-	// A link is encoded while the run of its span is still open, so it belongs to the next run of spans.
-	hubLinkCount := 0
-	for offset, run := range batch.IterateRuns() {
-		if kind := run.GetKind(); kind != summary.Spans {
-			if kind == summary.OutgoingLink && labels == m.offeredLabels &&
-				m.linkTargets.addAmount(run.GetLinkedTraceID(), 1, m.requestNumber) > maxUsualLinkCount {
-				hubLinkCount++
-			}
-			continue
-		}
-		if hash := batch.GetService(offset); current == nil || hash != remaining[0].Hash {
-			remaining = remaining[slices.IndexFunc(remaining, func(next summary.Service) bool { return next.Hash == hash }):]
-			current = m.getOffer(remaining[0], labels)
-		}
-		current.spanCount += run.GetSpanCount()
-		current.hubLinkCount, hubLinkCount = current.hubLinkCount+hubLinkCount, 0
-		current.majority.addRun(run.GetTraceID(), run.GetSpanCount())
-		if count := run.GetSpanCount(); count >= minVotingRunLength && labels == m.offeredLabels &&
-			m.largeTraces.addAmount(*run.GetTraceID(), count, m.requestNumber) > maxUsualTraceSpans {
-			entry := m.largeTraces.getEntry(run.GetTraceID())
-			current.repeatedRuns = append(current.repeatedRuns, repeatedRun{entry.id, entry.firstRequest, count})
-		}
-		if current.minNovelty != ignored {
-			current.addLabels(batch, offset, labels, parentIDs)
+// addRepeatedIDs requires mutex.
+func (m *Meter) addRepeatedIDs(measured *measurement) {
+	for _, link := range measured.links {
+		if m.linkTargets.addAmount(link.id, 1, m.requestNumber) > maxUsualLinkCount {
+			link.offer.hubLinkCount++
 		}
 	}
-	return m.offers
-}
-
-// findOffer returns the element of m.offers for known, or nil.
-func (m *Meter) findOffer(known *service) *offer {
-	if index := known.indexInRequest; index < len(m.offers) && m.offers[index].service == known {
-		return &m.offers[index]
-	}
-	return nil
-}
-
-// getOffer returns the element of m.offers for a service, and appends it for the service's first run.
-func (m *Meter) getOffer(described summary.Service, labels *noveltyTable) *offer {
-	known := m.getService(described)
-	if offered := m.findOffer(known); offered != nil {
-		return offered
-	}
-	known.indexInRequest = len(m.offers)
-	m.offers = append(m.offers, offer{service: known, minNovelty: novel})
-	added := &m.offers[known.indexInRequest]
-	switch {
-	case labels != m.offeredLabels:
-	case m.view.GetState().ServiceLimits[known.name].IsActive():
-		added.minNovelty = retried // The first attempt was rejected, and not stored.
-	case !known.isAheadOfPace && known.lookupCredit == 0 && rand.N(lookupRatio) > 0:
-		added.minNovelty = ignored
-	}
-	return added
-}
-
-func (o *offer) addLabels(batch *summary.Batch, offset int, labels *noveltyTable, parentIDs map[uint64]bool) {
-	traceID := summary.Run(batch.Runs[offset:]).GetTraceID()
-	salt := foldTraceID(traceID)
-	for id, label := range batch.IterateLabels(offset, parentIDs) {
-		if labels.addKey(label^labels.salt, salt+id) >= o.minNovelty {
-			if o.novelSpanCount++; *traceID != o.novelTraceID {
-				o.novelTraceCount++
-				o.novelTraceID = *traceID
-			}
+	for _, run := range measured.longRuns {
+		if m.largeTraces.addAmount(run.id, run.spanCount, m.requestNumber) > maxUsualTraceSpans {
+			firstRequest := m.largeTraces.getEntry(&run.id).firstRequest
+			run.offer.repeatedRuns = append(run.offer.repeatedRuns, repeatedRun{run.id, firstRequest, run.spanCount})
 		}
 	}
 }
@@ -216,7 +132,7 @@ func (o *offer) chargeService() {
 
 // chargeRepeatedSpans adds the quota.RepeatedSpans of o to its service. It returns the key of the limit that decides
 // on o: that of its constant trace ID if it has one and the service has no limit. It requires mutex.
-func (m *Meter) chargeRepeatedSpans(o *offer, limits map[string]*quota.Limit) (limitName string) {
+func (m *Meter) chargeRepeatedSpans(o *offer, limits map[string]*quota.Limit, now time.Time) (limitName string) {
 	chargedCount := 0
 	chargeRun := func(run repeatedRun) {
 		chargedCount += run.spanCount
@@ -227,7 +143,7 @@ func (m *Meter) chargeRepeatedSpans(o *offer, limits map[string]*quota.Limit) (l
 		chargeRun(run)
 	}
 	id, count := o.majority.id, o.majority.spanCount
-	if 2*count <= o.spanCount || !o.soleTrace.addRequest(id, count, m.requestNumber) {
+	if 2*count <= o.spanCount || !o.soleTrace.addRequest(id, count, m.requestNumber, now) {
 		return o.name
 	}
 	if count > chargedCount {

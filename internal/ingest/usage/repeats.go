@@ -63,15 +63,15 @@ type soleTrace struct {
 	startedAt time.Time
 }
 
-func (t *soleTrace) addRequest(id model.TraceID, spanCount int, requestNumber uint64) (isConstant bool) {
+func (t *soleTrace) addRequest(id model.TraceID, spanCount int, requestNumber uint64, now time.Time) (isConstant bool) {
 	if !t.addVote(id, spanCount, requestNumber) {
 		return false
 	}
 	if t.count == spanCount {
-		t.startedAt = time.Now()
+		t.startedAt = now
 		return false
 	}
-	return t.count > maxUsualTraceSpans || time.Since(t.startedAt) > maxUsualTraceTime
+	return t.count > maxUsualTraceSpans || now.Sub(t.startedAt) > maxUsualTraceTime
 }
 
 // frequentIDs follows IDs of all services, divided by hash.

@@ -80,14 +80,20 @@ func (m *Meter) RecordStoredTrace(
 	if _, err := m.stored.scanner.Scan(data, rules, &batch); err != nil || batch.SpanCount == 0 {
 		return
 	}
+	// Each salt selects a set of keys of its own.
+	var labelSalt uint64
+	if isRecurring {
+		labelSalt = (bucketNumber + 1) * hashMultiplier
+	}
+	measured := m.measureBatch(&batch, m.storedLabels, labelSalt)
+	defer measurements.Put(measured)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.storedLabels.salt = 0; isRecurring {
-		m.storedLabels.salt = (bucketNumber + 1) * hashMultiplier
-	}
-	owner := slices.MaxFunc(m.measureBatch(&batch, m.storedLabels), func(a, b offer) int {
+	measured.addLabels(m.storedLabels)
+	owner := slices.MaxFunc(measured.offers, func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.novelSpanCount, b.novelSpanCount), cmp.Compare(a.spanCount, b.spanCount))
 	})
+	m.markActive(owner.service)
 	if isRecord && isFirstPart {
 		owner.counts[0].RecordsStored += uint64(math.Round(weight))
 	}
