@@ -17,6 +17,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/compact"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -96,7 +97,31 @@ func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragment
 	actualFragments, err := new(otlp.Extractor).ExtractFromColumns(record, l.readDefinition, ids)
 	require.NoError(t, err)
 	require.True(t, slices.EqualFunc(expectedFragments, actualFragments, bytes.Equal), "%x", request)
+	l.checkCompactFragments(t, record, ids, expectedFragments)
 	return record, slices.Concat(actualFragments...)
+}
+
+// checkCompactFragments requires that the compact fragments of ids expand to expected, and bound its sizes.
+func (l *columnLog) checkCompactFragments(t testing.TB, record []byte, ids []model.TraceID, expected [][]byte) {
+	encoded, err := (&otlp.Extractor{IsCompact: true}).ExtractFromColumns(record, l.readDefinition, ids)
+	require.NoError(t, err)
+	var expander otlp.Expander
+	fragments := make([]compact.Fragment, 1)
+	for index, data := range encoded {
+		require.False(t, compact.IsFragment(expected[index]))
+		if require.Equal(t, expected[index] != nil, compact.IsFragment(data)); data == nil {
+			continue
+		}
+		require.NoError(t, fragments[0].Decode(data))
+		actual, err := expander.ExpandFragments(nil, &ids[index], fragments)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected[index], actual), "trace %s", ids[index])
+		require.GreaterOrEqual(t, fragments[0].Size, min(len(actual), 2<<20))
+		// A truncated fragment must not cause a panic.
+		if fragments[0].Decode(data[:1+index*7%len(data)]) == nil {
+			_, _ = expander.ExpandFragments(nil, &ids[index], fragments)
+		}
+	}
 }
 
 func selectRuns(batch *summary.Batch, isSelected func(*model.TraceID) bool) (runs []byte) {

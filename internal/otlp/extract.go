@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/platform/model"
 )
 
@@ -17,6 +18,10 @@ const (
 // Extractor first selects the spans of some traces in a request, and then writes one trace after the other. It keeps
 // its buffers between requests. The zero value is ready.
 type Extractor struct {
+	// IsCompact makes VisitColumnTraces yield an encoded compact.Fragment in place of each TracesData.
+	IsCompact      bool
+	compactBuilder compact.Builder
+
 	traces traceSet
 	// spans is in the request's order. lists has the spans of each ID of traces, unless that repeats an earlier ID.
 	spans    []selectedSpan
@@ -95,7 +100,7 @@ func (e *Extractor) VisitTraces(request []byte, ids []model.TraceID, visit Fragm
 	if err := iterator.getError(); err != nil {
 		return err
 	}
-	return e.writeFragments(visit, func(index int32) ([]byte, error) { return e.requestSpans[index], nil })
+	return e.writeFragments(visit, e.newJoiner(func(index int32) ([]byte, error) { return e.requestSpans[index], nil }))
 }
 
 // VisitColumnTraces is VisitTraces for a record of Columns. It rebuilds only the spans of ids.
@@ -128,12 +133,15 @@ func (e *Extractor) VisitColumnTraces(
 		return err
 	}
 	decoder.prefetchTemplates(e.cursors)
-	return e.writeFragments(visit, func(index int32) ([]byte, error) {
+	if e.IsCompact {
+		return e.writeFragments(visit, e.buildCompactFragment)
+	}
+	return e.writeFragments(visit, e.newJoiner(func(index int32) ([]byte, error) {
 		if err := decoder.ReadSpanAt(&e.cursors[index]); err != nil {
 			return nil, err
 		}
 		return decoder.decodeSpan()
-	})
+	}))
 }
 
 func (e *Extractor) beginRequest(ids []model.TraceID) {
@@ -155,8 +163,26 @@ func (e *Extractor) selectSpan(selection uint32) {
 	list.last, list.count = index, list.count+1
 }
 
-// writeFragments calls getSpan with indexes in e.spans. It then drops the references to the request.
-func (e *Extractor) writeFragments(visit FragmentVisitor, getSpan func(index int32) ([]byte, error)) error {
+// fragmentBuilder returns the fragment of list, for which it may overwrite Extractor.output.
+type fragmentBuilder func(list spanList) ([]byte, error)
+
+// newJoiner returns a builder of TracesData messages, which calls getSpan with indexes in e.spans.
+func (e *Extractor) newJoiner(getSpan func(index int32) ([]byte, error)) fragmentBuilder {
+	return func(list spanList) ([]byte, error) {
+		builder := traceBuilder{output: e.output[:0]}
+		for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
+			span, err := getSpan(index)
+			if err != nil {
+				return nil, err
+			}
+			builder.addSpan(e.contexts[e.spans[index].context], span)
+		}
+		return builder.closeContainers(), nil
+	}
+}
+
+// writeFragments visits the fragments, and then drops the references to the request.
+func (e *Extractor) writeFragments(visit FragmentVisitor, build fragmentBuilder) error {
 	defer clear(e.contexts)
 	defer clear(e.requestSpans)
 	for traceIndex := 0; traceIndex < len(e.lists); {
@@ -165,15 +191,10 @@ func (e *Extractor) writeFragments(visit FragmentVisitor, getSpan func(index int
 			traceIndex++
 			continue
 		}
-		builder := traceBuilder{output: e.output[:0]}
-		for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
-			span, err := getSpan(index)
-			if err != nil {
-				return err
-			}
-			builder.addSpan(e.contexts[e.spans[index].context], span)
+		fragment, err := build(list)
+		if err != nil {
+			return err
 		}
-		fragment := builder.closeContainers()
 		if cap(fragment) <= maxOutputBufferSize {
 			e.output = fragment
 		}

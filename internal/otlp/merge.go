@@ -13,8 +13,8 @@ import (
 const (
 	maxPrefetchSize     = 2 << 10
 	minContextBlockSize = 16 << 10
-	// maxJoinedSize is part of the format: a larger StoredTrace is in normal form.
-	maxJoinedSize = 128 << 10
+	// MaxJoinedSize is part of the format: a larger StoredTrace is in normal form.
+	MaxJoinedSize = 128 << 10
 )
 
 // lazyHash is a message whose comparison form is hashed at most once.
@@ -85,7 +85,7 @@ func sumSizes(fragments [][]byte) (size int) {
 // nil, and has no effect, if the trace is large or has another number of spans.
 func (m *Merger) JoinFragments(fragments [][]byte, distinctCount int) []byte {
 	size := sumSizes(fragments)
-	if size > maxJoinedSize {
+	if size > MaxJoinedSize {
 		return nil
 	}
 	// With the spare capacity, a parser of the result stays on its fast path.

@@ -32,7 +32,7 @@ func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) erro
 	input := t.openInput()
 	defer input.releaseReservation()
 	err := input.fillBuffer(1)
-	if err == nil && input.totalSize <= maxJoinedSize {
+	if err == nil && input.totalSize <= MaxJoinedSize {
 		normalizer := normalizers.Get().(*Merger)
 		defer normalizers.Put(normalizer)
 		err = input.normalizeTrace(normalizer)

@@ -16,10 +16,12 @@ const extractionSize = 448 << 10
 type rangeKey struct {
 	epochlog.Key
 	index int64
+	// isCompact is that of the calls which share the read.
+	isCompact bool
 }
 
-func getRangeKey(directory *epochlog.Directory, ordinal uint32) rangeKey {
-	return rangeKey{directory.Key, directory.Records[ordinal].Offset / extractionSize}
+func (c *extractCall) getRangeKey(directory *epochlog.Directory, ordinal uint32) rangeKey {
+	return rangeKey{directory.Key, directory.Records[ordinal].Offset / extractionSize, c.isCompact}
 }
 
 // extraction is one read of the requests in a range, for all the calls that need any of them.

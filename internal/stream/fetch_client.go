@@ -50,6 +50,14 @@ func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, ma
 	return s.fetchFragments(ctx, locations, &fragmentRead{maxSize: maxSize})
 }
 
+// FetchCompactTraces is FetchTraces, except that a fragment can be an encoded compact.Fragment. maxSize does not bound
+// the spans that those stand for.
+func (s *Service) FetchCompactTraces(
+	ctx context.Context, locations []TraceLocation, maxSize int,
+) ([]FetchedTrace, error) {
+	return s.fetchFragments(ctx, locations, &fragmentRead{maxSize: maxSize, isCompact: true})
+}
+
 // FetchForClient is FetchTraces for a read that a client waits for. The holders do not wait for the calls of shards to
 // share it with, and maxSize applies to a single fragment too.
 func (s *Service) FetchForClient(ctx context.Context, location TraceLocation, maxSize int) (FetchedTrace, error) {
@@ -103,6 +111,7 @@ type fragmentRead struct {
 	maxSize       int
 	fragmentCount int
 	isForClient   bool
+	isCompact     bool
 	isTooLarge    atomic.Bool
 
 	mutex   sync.Mutex
@@ -169,7 +178,7 @@ func (r *fragmentRead) readFragments(
 	for index := range fragments {
 		keys = appendFragmentKey(keys, &fragments[index].key)
 	}
-	request := &extractRequest{MaxSize: max(*remainingSize, 1), IsForClient: r.isForClient}
+	request := &extractRequest{MaxSize: max(*remainingSize, 1), IsForClient: r.isForClient, IsCompact: r.isCompact}
 	request.Parts = [][]byte{keys}
 	response, err := extractMethod.Call(ctx, r.transport, peer, request)
 	if err != nil {

@@ -25,6 +25,8 @@ type extractRequest struct {
 	MaxSize int
 	// IsForClient omits the wait for other calls. It requires format version 6.
 	IsForClient bool `cbor:",omitempty"`
+	// IsCompact allows compact fragments. A holder of format version 5 ignores it.
+	IsCompact bool `cbor:",omitempty"`
 }
 
 // extractResponse has the fragments that the holder can provide as its attachment, in any order and each after a

@@ -30,6 +30,7 @@ const (
 // extractCall is one call of extractMethod.
 type extractCall struct {
 	keys        []fragmentKey
+	isCompact   bool
 	extractions []*extraction
 	// nextIndex is that of the first extraction that no worker of this call has tried to start.
 	nextIndex atomic.Int64
@@ -69,6 +70,7 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 	}
 	call := &extractCall{
 		keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, deadline: time.Now().Add(maxExtractionTime),
+		isCompact: request.IsCompact,
 	}
 	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords && !request.IsForClient {
 		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
@@ -119,8 +121,8 @@ func (s *Service) subscribeToLog(directory *epochlog.Directory, keys subscriptio
 		}
 	}
 	for from, to := keys.from, keys.from; from < keys.to; from = to {
-		key := getRangeKey(directory, call.keys[from].Ordinal)
-		for to < keys.to && getRangeKey(directory, call.keys[to].Ordinal) == key {
+		key := call.getRangeKey(directory, call.keys[from].Ordinal)
+		for to < keys.to && call.getRangeKey(directory, call.keys[to].Ordinal) == key {
 			to++
 		}
 		shared := s.extractions.addSubscription(key, directory, subscription{call, from, to})
@@ -153,6 +155,7 @@ func (s *Service) runExtraction(e *extraction) {
 		return
 	}
 	defer extractor.Close()
+	extractor.SetCompact(e.key.isCompact)
 	ids, receivers := make([]model.TraceID, 0, 256), make([]subscription, 0, len(e.subscriptions))
 	for ordinals := e.listOrdinals(); len(ordinals) > 0; ordinals = ordinals[1:] {
 		ids, receivers = ids[:0], receivers[:0]

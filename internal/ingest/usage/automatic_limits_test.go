@@ -149,7 +149,7 @@ func TestRecurringFlowsAreLimitedOnlyIfTheyWouldFillTheStore(t *testing.T) {
 				data := encodeSpans(t, gateway, gateway, testSpan{service: "leaf", name: name, trace: gateway.trace})
 				var fingerprint model.Fingerprint
 				binary.LittleEndian.PutUint64(fingerprint[:], xxh3.HashString(name))
-				meter.RecordStoredTrace(fingerprint, meter.view.GetTime(), data, true, false)
+				recordStoredTrace(meter, fingerprint, meter.view.GetTime(), data, true, false)
 				time.Sleep(bucket / merchantCount)
 				report := takeReport(meter)
 				recordSize := len(data) + recordOverhead

@@ -158,7 +158,7 @@ func TestAllPartsOfARecurringLargeTraceAreRecurring(t *testing.T) {
 		meter, _ := newTestMeter()
 		for bucket := range 3 {
 			for part := range 2 {
-				meter.RecordStoredTrace(model.Fingerprint{1, 7: 1}, model.Time(0).Add(time.Duration(bucket)*time.Minute),
+				recordStoredTrace(meter, model.Fingerprint{1, 7: 1}, model.Time(0).Add(time.Duration(bucket)*time.Minute),
 					encodeSpans(t, testSpan{service: "import", name: "row", trace: uint64(1 + bucket)}), part == 0, false)
 			}
 			rates := takeRates(meter)["import"]
@@ -173,7 +173,7 @@ func TestStoredTraceIsChargedToTheServiceThatMadeItNew(t *testing.T) {
 		meter, _ := newTestMeter()
 		const tornFlow = 3
 		storeTrace := func(flow, trace uint64, start time.Duration, leafName string) {
-			meter.RecordStoredTrace(model.Fingerprint{byte(flow), 7: byte(flow)}, model.Time(0).Add(start), encodeSpans(t,
+			recordStoredTrace(meter, model.Fingerprint{byte(flow), 7: byte(flow)}, model.Time(0).Add(start), encodeSpans(t,
 				testSpan{service: "gateway", name: "a", trace: trace}, testSpan{service: "gateway", name: "b", trace: trace},
 				testSpan{service: "leaf", name: leafName, trace: trace}), true, flow == tornFlow)
 		}
@@ -206,7 +206,7 @@ func TestStoredTracesAreChargedWhatTheStoreWrites(t *testing.T) {
 		data := encodeSpans(t, testSpan{service: "verbose", name: strings.Repeat("x", 15_000), trace: 1})
 		for second := range int64(10) {
 			for range traceRate {
-				meter.RecordStoredTrace(model.Fingerprint{}, 0, data, true, false)
+				recordStoredTrace(meter, model.Fingerprint{}, 0, data, true, false)
 			}
 			time.Sleep(time.Second)
 			rates := meter.GetReport((second + 1) * traceRate * storedSize).Services["verbose"]
@@ -281,4 +281,10 @@ func BenchmarkRecordRequest(b *testing.B) {
 		meter.RecordRequest(0, &batches[index%len(batches)])
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestSpanCount), "ns/span")
+}
+
+func recordStoredTrace(
+	meter *Meter, fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool,
+) {
+	meter.RecordStoredTrace(fingerprint, start, len(data), func() []byte { return data }, isFirstPart, mayBePartial)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -16,9 +17,10 @@ import (
 
 const (
 	// After each report, the first exactSampleSize bytes of stored traces are scanned. After that, one trace is
-	// scanned for each sampleDistance bytes.
-	exactSampleSize = 1 << 20
-	sampleDistance  = 64 << 10
+	// scanned for each sampleDistance bytes, or samplesPerDoubling times while the size doubles, if that is less.
+	exactSampleSize    = 1 << 20
+	sampleDistance     = 64 << 10
+	samplesPerDoubling = 128
 	// calibrationTime is long enough to include the commits of the traces that were estimated in it.
 	calibrationTime = 30 * time.Second
 )
@@ -38,13 +40,14 @@ type storedSampler struct {
 
 // drawWeight returns the number of traces for which one of traceSize bytes stands, which is 0 for most.
 func (s *storedSampler) drawWeight(traceSize int) float64 {
+	distance := max(sampleDistance, 1<<bits.Len(uint(s.size))/2/samplesPerDoubling)
 	switch s.size += traceSize; {
 	case s.size <= exactSampleSize:
 		return 1
-	case s.size/sampleDistance == (s.size-traceSize)/sampleDistance:
+	case s.size/distance == (s.size-traceSize)/distance:
 		return 0
 	}
-	return max(sampleDistance/float64(traceSize), 1)
+	return max(float64(distance)/float64(traceSize), 1)
 }
 
 // finishInterval returns the bytes that the store writes for an estimated byte, after compression and the sharing of
@@ -59,13 +62,13 @@ func (s *storedSampler) finishInterval(totalWritten int64, elapsed time.Duration
 	return s.recentWritten / max(s.recentEstimated, 1)
 }
 
-// RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless data is part of
+// RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless getData returns part of
 // a representative. The trace belongs to the service with the most novel labels, which has made it a new flow, or else
 // to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
 func (m *Meter) RecordStoredTrace(
-	fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool,
+	fingerprint model.Fingerprint, start model.Time, dataSize int, getData func() []byte, isFirstPart, mayBePartial bool,
 ) {
-	state, isRecord, size := m.view.GetState(), fingerprint != model.Fingerprint{}, len(data)+recordOverhead
+	state, isRecord, size := m.view.GetState(), fingerprint != model.Fingerprint{}, dataSize+recordOverhead
 	bucketNumber := uint64(start.Sub(0) / state.Settings.Bucket)
 	m.stored.mutex.Lock()
 	isRecurring := isRecord &&
@@ -77,7 +80,7 @@ func (m *Meter) RecordStoredTrace(
 	}
 	var batch summary.Batch
 	rules := model.EpochRules{Current: state.Identity.GetRules(start)}
-	if _, err := m.stored.scanner.Scan(data, rules, &batch); err != nil || batch.SpanCount == 0 {
+	if _, err := m.stored.scanner.Scan(getData(), rules, &batch); err != nil || batch.SpanCount == 0 {
 		return
 	}
 	// Each salt selects a set of keys of its own.

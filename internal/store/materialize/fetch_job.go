@@ -3,6 +3,7 @@ package materialize
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -22,11 +23,13 @@ type fetchJob struct {
 	results     chan *fetchResult
 
 	// Only the caller's goroutine uses the remaining fields.
-	windows      []window
-	writer       *registry.Writer
-	visit        traceVisitor
-	merger       traceMerger
-	largeIndexes []int
+	windows         []window
+	writer          *registry.Writer
+	visit           traceVisitor
+	merger          traceMerger
+	compact         compactTrace
+	canStoreCompact bool
+	largeIndexes    []int
 }
 
 // fetchResult is one job's part of a batch.
@@ -51,7 +54,8 @@ func (f *fetcher) storeTraces(
 	job := &fetchJob{
 		lifetime: ctx, items: make([]fetchItem, 0, len(windows)), newestStart: getNewestStart(windows),
 		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,
-		merger: traceMerger{Service: f.Service, needsShape: !f.isForLinks, canJoin: true},
+		merger:          traceMerger{Service: f.Service, needsShape: !f.isForLinks, canJoin: true},
+		canStoreCompact: f.canStoreCompactTraces(),
 	}
 	for index, source := range windows {
 		if source.SpanCount > maxBatchedTraceSpans {
@@ -79,23 +83,36 @@ func (j *fetchJob) consumeResult(result *fetchResult) error {
 	defer close(result.consumed)
 	for index, entry := range result.entries {
 		err := result.err
-		if errors.Is(err, stream.ErrTooLarge) {
-			j.largeIndexes, err = append(j.largeIndexes, entry.windowIndex), nil
-		} else if err == nil {
+		if err == nil {
 			otlp.PrefetchFragments(result.traces[result.entries[min(index+1, len(result.entries)-1)].traceIndex].Fragments)
 			err = j.storeTrace(entry.windowIndex, result.traces[entry.traceIndex])
 		}
-		if err != nil {
-			return err
+		if errors.Is(err, stream.ErrTooLarge) {
+			j.largeIndexes = append(j.largeIndexes, entry.windowIndex)
+		} else if err != nil {
+			return fmt.Errorf("store trace %s: %w", j.windows[entry.windowIndex].id, err)
 		}
 	}
 	return nil
 }
 
-// storeTrace stores the window at index, whose trace was fetched in one chunk.
+// storeTrace stores the window at index, whose trace was fetched in one chunk, or returns stream.ErrTooLarge.
 func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
+	source := j.windows[index]
 	j.merger.config.Gate.YieldToRequests()
-	j.merger.beginTrace(j.windows[index])
+	j.merger.beginTrace(source)
+	switch err := j.compact.decodeFragments(source.id, fetched); {
+	case err != nil:
+		return err
+	case j.canStoreCompact && j.compact.canStoreUnchanged(source):
+		return j.storeCompactTrace(index)
+	case len(j.compact.fragments) > 0 && j.compact.size > j.merger.getFetchSizeLimit(0):
+		return stream.ErrTooLarge
+	}
+	fetched, err := j.compact.expandEach(fetched)
+	if err != nil {
+		return err
+	}
 	data, err := j.merger.mergeChunk(fetched)
 	if err != nil {
 		return err
@@ -105,9 +122,33 @@ func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
 		return err
 	}
 	if trace != nil {
-		trace.location = j.writer.PutTrace(j.windows[index].LinkTargets, data)
+		trace.location = j.writer.PutTrace(source.LinkTargets, data)
 	}
 	j.visit(index, trace)
-	j.merger.observeChunk(data, true, trace != nil && trace.mayBePartial)
+	j.merger.observeChunk(len(data), func() []byte { return data }, true, trace != nil && trace.mayBePartial)
+	return nil
+}
+
+// storeCompactTrace stores j.compact. It rebuilds spans only for a shape, and for the few traces that are observed.
+func (j *fetchJob) storeCompactTrace(index int) error {
+	source, c := j.windows[index], &j.compact
+	if j.merger.needsShape {
+		data, err := c.expandTrace()
+		if err == nil {
+			err = j.merger.addToShape(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	j.merger.spans.SpanCount = c.spanCount
+	j.merger.fetchedBytes.Add(float64(c.size))
+	trace, err := j.merger.finishTrace()
+	if err != nil {
+		return err
+	}
+	trace.location = j.writer.PutCompactTrace(source.LinkTargets, source.id, c.fragments)
+	j.visit(index, trace)
+	j.merger.observeChunk(c.size, func() []byte { data, _ := c.expandTrace(); return data }, true, trace.mayBePartial)
 	return nil
 }

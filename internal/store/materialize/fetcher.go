@@ -171,7 +171,7 @@ func (f *fetcher) fetchBatch(ctx context.Context, items []fetchItem, isParallel 
 		}
 		traceIndexes[index] = len(locations) - 1
 	}
-	traces, err := f.config.Streams.FetchTraces(ctx, locations, f.getSizeLimit(items))
+	traces, err := f.config.Streams.FetchCompactTraces(ctx, locations, f.getSizeLimit(items))
 	if errors.Is(err, stream.ErrTooLarge) && len(locations) > 1 {
 		middle := slices.Index(traceIndexes, len(locations)/2)
 		f.fetchBatch(ctx, items[:middle], isParallel)
@@ -199,7 +199,11 @@ func (f *fetcher) getSizeLimit(items []fetchItem) int {
 	for _, item := range items {
 		spanCount, maxSpanCount = spanCount+item.SpanCount, max(maxSpanCount, item.SpanCount)
 	}
-	return min(2*max(spanCount-maxSpanCount, maxScheduledFetchSpans)*bytesPerSpan, int(f.config.MemoryBudget))
+	return f.getFetchSizeLimit(spanCount - maxSpanCount)
+}
+
+func (s *Service) getFetchSizeLimit(spanCount int) int {
+	return min(2*max(spanCount, maxScheduledFetchSpans)*bytesPerSpan, int(s.config.MemoryBudget))
 }
 
 func deliverResults(results []*fetchResult, isParallel bool) {

@@ -15,9 +15,12 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry/registrytest"
@@ -96,7 +99,7 @@ func (t *trace) encodeSpans() []byte {
 
 // pipeline implements materialize.Index and materialize.Streams over a fixed list of traces.
 type pipeline struct {
-	observeTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool)
+	observeTrace func(model.Fingerprint, model.Time, int, func() []byte, bool, bool)
 
 	traces   []*trace
 	windows  map[model.TraceID][]assembly.Window
@@ -260,6 +263,32 @@ func (p *pipeline) FetchTraces(
 	p.fetchCount, p.maxFetchSize = p.fetchCount+len(locations), max(p.maxFetchSize, len(locations))
 	p.mutex.Unlock()
 	return results, p.injectFault(ctx)
+}
+
+// FetchCompactTraces returns compact fragments for the traces with even ordinals.
+func (p *pipeline) FetchCompactTraces(
+	ctx context.Context, locations []stream.TraceLocation, maxSize int,
+) ([]stream.FetchedTrace, error) {
+	results, err := p.FetchTraces(ctx, locations, maxSize)
+	for index, result := range results {
+		if !result.IsLost && locations[index].Positions[0].Ordinal%2 == 0 {
+			result.Fragments[0] = convertToCompact(result.Fragments[0])
+		}
+	}
+	return results, err
+}
+
+// convertToCompact takes a result of trace.encodeSpans.
+func convertToCompact(data []byte) []byte {
+	var traces tracepb.TracesData
+	_ = proto.Unmarshal(data, &traces) // It is valid.
+	var builder compact.Builder
+	builder.SetContext([]byte{0x0a, 0}, []byte{0x0a, 0})
+	for _, span := range traces.ResourceSpans[0].ScopeSpans[0].Spans {
+		encoded, _ := proto.Marshal(span)
+		builder.AddSpan(nil, nil, encoded)
+	}
+	return builder.AppendEncoding(nil)
 }
 
 // SelectLateTraces returns nothing, because no trace of a pipeline has late spans.

@@ -60,6 +60,7 @@ type Index interface {
 // Streams reads the spans of traces. stream.Service implements it.
 type Streams interface {
 	FetchTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
+	FetchCompactTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
 }
 
 // Shards reaches the shards that any node leads. registry.Client implements it.
@@ -91,8 +92,10 @@ type Config struct {
 	Transport *transport.Transport
 	Process   model.Process
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except for a representative.
-	// mayBePartial is true only for a marked record that has one part.
-	ObserveTrace func(fingerprint model.Fingerprint, start model.Time, data []byte, isFirstPart, mayBePartial bool)
+	// mayBePartial is true only for a marked record that has one part. getData returns about size bytes of OTLP.
+	ObserveTrace func(
+		fingerprint model.Fingerprint, start model.Time, size int, getData func() []byte, isFirstPart, mayBePartial bool,
+	)
 	// ObserveKeptBytes, unless nil, replaces ObserveTrace for a trace that only kept records need.
 	ObserveKeptBytes func(size int)
 	// FlushExport, unless nil, waits until the traces of the buckets of shard before expiringBefore are exported.

@@ -57,16 +57,16 @@ func (m *traceMerger) beginTrace(source window) {
 	m.builder.Reset()
 }
 
-// observeChunk passes a result of mergeChunk to Config.ObserveTrace.
-func (m *traceMerger) observeChunk(data []byte, isFirst, mayBePartial bool) {
+// observeChunk passes a part of the trace to Config.ObserveTrace.
+func (m *traceMerger) observeChunk(size int, getData func() []byte, isFirst, mayBePartial bool) {
 	var fingerprint model.Fingerprint
 	if m.needsShape {
 		fingerprint = m.source.Fingerprint
 	}
 	if m.source.isOnlyKept && m.config.ObserveKeptBytes != nil {
-		m.config.ObserveKeptBytes(len(data))
+		m.config.ObserveKeptBytes(size)
 	} else if m.config.ObserveTrace != nil {
-		m.config.ObserveTrace(fingerprint, m.source.Start, data, isFirst, mayBePartial)
+		m.config.ObserveTrace(fingerprint, m.source.Start, size, getData, isFirst, mayBePartial)
 	}
 }
 
@@ -79,7 +79,7 @@ func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err er
 		data, err = m.spans.MergeFragments(chunk.Fragments)
 	}
 	if err == nil && m.needsShape {
-		err = m.builder.AddSpans(data, m.config.Metadata.GetState().Identity.GetRules(m.source.Start))
+		err = m.addToShape(data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("trace %s: %w", m.source.id, err)
@@ -87,6 +87,10 @@ func (m *traceMerger) mergeChunk(chunk stream.FetchedTrace) (data []byte, err er
 	m.isLost = m.isLost || chunk.IsLost
 	m.fetchedBytes.Add(float64(len(data)))
 	return data, nil
+}
+
+func (m *traceMerger) addToShape(data []byte) error {
+	return m.builder.AddSpans(data, m.config.Metadata.GetState().Identity.GetRules(m.source.Start))
 }
 
 // finishTrace returns a trace that is valid until the next call, or nil if spans are lost. A lost request that a
@@ -163,6 +167,6 @@ func (m *traceMerger) fetchChunk(
 	if err != nil {
 		return 0, err
 	}
-	m.observeChunk(data, isFirst, false)
+	m.observeChunk(len(data), func() []byte { return data }, isFirst, false)
 	return fetchedSize, write(data)
 }

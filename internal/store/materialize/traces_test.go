@@ -146,7 +146,8 @@ func TestEveryPartOfALargeRepresentativeIsObservedWithItsFingerprint(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		p := newPipeline(1, []*trace{newLargeTrace(newTrace(1, 0, 2))})
 		var laterPartCount atomic.Int64
-		p.traceSize, p.observeTrace = 1<<30, func(fingerprint model.Fingerprint, _ model.Time, _ []byte, isFirst, _ bool) {
+		p.traceSize = 1 << 30
+		p.observeTrace = func(fingerprint model.Fingerprint, _ model.Time, _ int, _ func() []byte, isFirst, _ bool) {
 			assert.NotZero(t, fingerprint)
 			if !isFirst {
 				laterPartCount.Add(1)

@@ -40,9 +40,8 @@ func (s *Snapshot) visitShapes(headers []*Header, visit func(index int, flow *sh
 // visitRepresentative passes the parts of header's representative to visit.
 func (s *Snapshot) visitRepresentative(header *Header, visit func(part []byte) error) {
 	trace := otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
-		data := make([]byte, min(header.location.size-offset, maxInlineTraceSize))
-		s.readData([]Location{header.location}, offset, [][]byte{data})
-		return data, header.location.size, s.err
+		data, totalSize := s.readPart(header.location, offset)
+		return data, totalSize, s.err
 	}}
 	s.recordError(trace.VisitParts(maxInlineTraceSize, visit))
 }

@@ -51,12 +51,14 @@ func (l Location) getInlinePart() Location {
 // getTracePart returns nil if the trace is not stored.
 func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	whole, isFound := s.LocateTrace(start.Trace)
-	if !isFound || start.Offset < 0 || start.Offset > whole.size {
+	if !isFound || start.Offset < 0 {
 		return nil
 	}
-	data := make([]byte, min(whole.size-start.Offset, maxInlineTraceSize))
-	s.readData([]Location{whole}, start.Offset, [][]byte{data})
-	return &tracePart{Data: data, TotalSize: whole.size, Copy: appendLocation(nil, whole)}
+	data, totalSize := s.readPart(whole, start.Offset)
+	if start.Offset > totalSize {
+		return nil
+	}
+	return &tracePart{Data: data, TotalSize: totalSize, Copy: appendLocation(nil, whole)}
 }
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index

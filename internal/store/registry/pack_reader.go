@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -38,6 +39,8 @@ type blockPart struct {
 type packRead struct {
 	ids   []blockID
 	parts map[blockID][]blockPart
+	// entries has the destination of each entry of a compact trace.
+	entries map[entryLocation][]byte
 }
 
 func (r *packRead) addRange(pack packID, offset int, destination []byte) {
@@ -75,28 +78,41 @@ func (r *packRead) addData(location Location, references *decoder, start int, de
 
 // readDataList returns the data of locations.
 func (s *Snapshot) readDataList(locations []Location) [][]byte {
-	results := make([][]byte, len(locations))
-	for index, location := range locations {
-		results[index] = make([]byte, location.size)
-	}
-	s.readData(locations, 0, results)
-	return results
+	return s.readData(locations, 0, math.MaxInt)
 }
 
-// readData fills each of destinations with the data of its location, from start on.
-func (s *Snapshot) readData(locations []Location, start int, destinations [][]byte) {
+// readPart returns up to maxInlineTraceSize bytes of the data of location from start on, and the size of all data.
+func (s *Snapshot) readPart(location Location, start int) (part []byte, totalSize int) {
+	part = s.readData([]Location{location}, start, maxInlineTraceSize)[0]
+	if !location.isCompact {
+		return part, location.size
+	}
+	return part[min(start, len(part)):min(start+maxInlineTraceSize, len(part))], len(part)
+}
+
+// readData returns up to maxSize bytes of the data of each of locations, from start on. A compact trace is whole.
+func (s *Snapshot) readData(locations []Location, start, maxSize int) [][]byte {
 	var referenceRead, dataRead packRead
-	references := make([]decoder, len(locations))
+	var compactTraces []compactRead
+	references, results := make([]decoder, len(locations)), make([][]byte, len(locations))
 	for index, location := range locations {
 		references[index].data = make([]byte, location.referencesSize)
 		referenceRead.addRange(location.pack, location.getReferencesOffset(), references[index].data)
 	}
 	s.copyRanges(referenceRead)
 	for index, location := range locations {
-		dataRead.addData(location, &references[index], start, destinations[index])
+		if location.isCompact {
+			id, fragments := dataRead.addEntries(location, &references[index])
+			compactTraces = append(compactTraces, compactRead{index, id, fragments})
+		} else {
+			results[index] = make([]byte, max(min(location.size-start, maxSize), 0))
+			dataRead.addData(location, &references[index], start, results[index])
+		}
 		s.recordError(references[index].err)
 	}
 	s.copyRanges(dataRead)
+	s.expandTraces(compactTraces, results)
+	return results
 }
 
 // copyRanges reads each block once, through one iterator and into one buffer, because scattered locations need a block

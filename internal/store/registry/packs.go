@@ -11,6 +11,8 @@ const (
 	blockSize = 32 << 10
 	// referencesFlag is added to the encoded pack time of a location that has references.
 	referencesFlag model.Time = 1 << 56
+	// compactFlag is added too for a compact trace.
+	compactFlag model.Time = 1 << 57
 )
 
 // packID identifies a pack: an immutable byte sequence that one Writer stores in compressed blocks.
@@ -35,6 +37,8 @@ func (id blockID) getKey() key { return id.pack.getPrefix().addInteger(uint64(id
 type Location struct {
 	pack                                    packID
 	offset, linkCount, referencesSize, size int
+	// A compact trace has referencesSize bytes in place of the references and the data, and size is an upper bound.
+	isCompact bool
 }
 
 func (l Location) getReferencesOffset() int { return l.offset + l.linkCount*idSize }
@@ -43,6 +47,9 @@ func appendLocation(data key, location Location) key {
 	packTime := location.pack.time
 	if location.referencesSize > 0 {
 		packTime |= referencesFlag
+	}
+	if location.isCompact {
+		packTime |= compactFlag
 	}
 	data = data.addTime(packTime).addInteger(location.pack.number)
 	data = appendVarints(data, uint64(location.offset), uint64(location.linkCount), uint64(location.size))
@@ -58,7 +65,8 @@ func (d *decoder) readLocation() Location {
 		offset: int(d.readVarint()), linkCount: int(d.readVarint()), size: int(d.readVarint()),
 	}
 	if location.pack.time&referencesFlag != 0 {
-		location.pack.time, location.referencesSize = location.pack.time&^referencesFlag, int(d.readVarint())
+		location.referencesSize, location.isCompact = int(d.readVarint()), location.pack.time&compactFlag != 0
+		location.pack.time &^= referencesFlag | compactFlag
 	}
 	return location
 }

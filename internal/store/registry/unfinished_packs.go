@@ -31,7 +31,8 @@ func (w *Writer) registerPacks(ctx context.Context, isPartial bool) error {
 	w.hasCheckedPredecessor = true
 	packs := &unfinishedPacks{Queue: w.packQueue}
 	if isPartial {
-		packs.Prefixes = slices.Concat(w.traces.block.pack.getPrefix(), w.shapes.block.pack.getPrefix())
+		packs.Prefixes = slices.Concat(
+			w.traces.block.pack.getPrefix(), w.shapes.block.pack.getPrefix(), w.entries.block.pack.getPrefix())
 		w.registered = packs
 	} else {
 		hasPredecessor := false

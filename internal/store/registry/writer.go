@@ -56,7 +56,10 @@ type Writer struct {
 	rows           rowBuffer
 	blocks         blockBuffer
 	traces, shapes packWriter
-	records        []*Record
+	// entries belongs to the compact traces, and encodedTrace holds the last of them.
+	entries      packWriter
+	encodedTrace []byte
+	records      []*Record
 	// merge, unless nil, describes the next command of the merge that uses the writer.
 	merge *mergePart
 	// The remaining fields belong to registerPacks.
@@ -73,7 +76,8 @@ func (s *Shard) NewWriter(newestStart model.Time, required ...TaskID) *Writer {
 		w.packQueue = required[0].Queue
 	}
 	w.traces, w.shapes = newPackWriter(&w.blocks, newestStart), newPackWriter(&w.blocks, newestStart)
-	w.traces.sharedOffsets = map[xxh3.Uint128]int{}
+	w.entries = packWriter{blocks: &w.blocks, block: blockID{pack: w.traces.block.pack.getEntryPack()}}
+	w.traces.sharedOffsets, w.entries.sharedOffsets = map[xxh3.Uint128]int{}, map[xxh3.Uint128]int{}
 	return w
 }
 
@@ -148,6 +152,7 @@ func (w *Writer) Commit(ctx context.Context, outcome Outcome) error {
 func (w *Writer) prepareUpdate(ctx context.Context, outcome Outcome) (*update, error) {
 	w.traces.finishBlock()
 	w.shapes.finishBlock()
+	w.entries.finishBlock()
 	if err := w.Flush(ctx); err != nil {
 		return nil, err
 	}

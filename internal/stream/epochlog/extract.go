@@ -37,10 +37,14 @@ func (s *Store) OpenExtractor(directory *Directory) (*Extractor, error) {
 	return &Extractor{log: log, directory: directory, spans: spanExtractors.Get().(*otlp.Extractor)}, nil
 }
 
+// SetCompact sets otlp.Extractor.IsCompact until Close.
+func (e *Extractor) SetCompact(isCompact bool) { e.spans.IsCompact = isCompact }
+
 // Close closes the log and recycles the buffers.
 func (e *Extractor) Close() {
 	e.log.close()
 	bufferpool.Put(e.pages.buffer)
+	e.SetCompact(false)
 	spanExtractors.Put(e.spans)
 	*e = Extractor{}
 }

@@ -1,0 +1,54 @@
+package otlp
+
+import (
+	"slices"
+
+	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/compact"
+	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/platform/model"
+)
+
+// Expander converts compact fragments to OTLP, and keeps its buffers between traces. The zero value is ready.
+type Expander struct{ rebuilder template.Rebuilder }
+
+// ExpandFragments returns the spans of fragments as one TracesData, as they were received. It overwrites buffer.
+func (e *Expander) ExpandFragments(buffer []byte, id *model.TraceID, fragments []compact.Fragment) ([]byte, error) {
+	size := attributeWindowSize // With the spare capacity, a parser of the result stays on its fast path.
+	for index := range fragments {
+		size += fragments[index].Size
+	}
+	builder := traceBuilder{output: slices.Grow(buffer[:0], size)}
+	addSpan := func(resource, scope, span []byte) { builder.addSpan(spanContext{resource, scope}, span) }
+	for index := range fragments {
+		if err := fragments[index].VisitSpans((*[traceIDSize]byte)(id), &e.rebuilder, addSpan); err != nil {
+			return nil, err
+		}
+	}
+	return builder.closeContainers(), nil
+}
+
+// buildCompactFragment returns the encoded compact.Fragment of list, whose spans are at e.cursors.
+func (e *Extractor) buildCompactFragment(list spanList) ([]byte, error) {
+	defer e.compactBuilder.Reset()
+	decoder, contextIndex := &e.decoder, int32(-1)
+	for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
+		if err := decoder.ReadSpanAt(&e.cursors[index]); err != nil {
+			return nil, err
+		}
+		if e.spans[index].context != contextIndex {
+			contextIndex = e.spans[index].context
+			e.compactBuilder.SetContext(e.contexts[contextIndex].resource, e.contexts[contextIndex].scope)
+		}
+		var definition []byte
+		literals, err := decoder.GetLiterals(decoder.Span)
+		if err == nil && decoder.Span.ID != columns.Inline {
+			definition, err = decoder.readDefinition(decoder.Generation, decoder.Span.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+		e.compactBuilder.AddSpan(definition, &decoder.Values, literals)
+	}
+	return e.compactBuilder.AppendEncoding(e.output[:0]), nil
+}

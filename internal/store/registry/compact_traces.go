@@ -1,0 +1,94 @@
+package registry
+
+import (
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/compact"
+	"flowdedup/internal/platform/model"
+)
+
+// A compact trace is its ID and the bodies of its fragments. Their entries are in another pack, once for all traces of
+// a Writer.
+
+// getEntryPack returns the pack that has the entries of the compact traces in id.
+func (id packID) getEntryPack() packID { return packID{time: id.time, number: id.number + 1} }
+
+// PutCompactTrace is PutTrace for the trace that consists of fragments, whose sizes must add up to at most
+// otlp.MaxJoinedSize. It requires model.FormatVersion6.
+func (w *Writer) PutCompactTrace(linkTargets []model.TraceID, id model.TraceID, fragments []compact.Fragment) Location {
+	location, encoded := w.traces.writeContent(linkTargets, nil), append(w.encodedTrace[:0], id[:]...)
+	for index := range fragments {
+		fragment := &fragments[index]
+		encoded = appendVarints(encoded, uint64(len(fragment.Entries)))
+		for _, entry := range fragment.Entries {
+			encoded = appendVarints(encoded, uint64(w.entries.writeSharedBytes(entry)), uint64(len(entry)))
+		}
+		encoded = protowire.AppendBytes(encoded, fragment.Body)
+		location.size += fragment.Size
+	}
+	w.traces.writeBytes(encoded)
+	w.encodedTrace, location.referencesSize, location.isCompact = encoded, len(encoded), true
+	return location
+}
+
+// writeSharedBytes returns the offset of data, which it writes unless the pack has it.
+func (p *packWriter) writeSharedBytes(data []byte) int {
+	hash := xxh3.Hash128(data)
+	offset, isKnown := p.sharedOffsets[hash]
+	if !isKnown {
+		offset, p.sharedOffsets[hash] = p.getOffset(), p.getOffset()
+		p.writeBytes(data)
+	}
+	return offset
+}
+
+type entryLocation struct {
+	pack         packID
+	offset, size int
+}
+
+// addEntries decodes the compact trace at location. The entries of its fragments are filled when r is copied.
+func (r *packRead) addEntries(location Location, encoded *decoder) (id model.TraceID, fragments []compact.Fragment) {
+	if r.entries == nil {
+		r.entries = map[entryLocation][]byte{}
+	}
+	for id = encoded.readID(); encoded.hasMore(); {
+		var fragment compact.Fragment
+		for count := encoded.readVarint(); count > 0 && encoded.err == nil; count-- {
+			entry := entryLocation{location.pack.getEntryPack(), int(encoded.readVarint()), int(encoded.readVarint())}
+			content, isKnown := r.entries[entry]
+			if !isKnown {
+				content = make([]byte, min(entry.size, 2*otlp.MaxJoinedSize))
+				r.entries[entry] = content
+				r.addRange(entry.pack, entry.offset, content)
+			}
+			fragment.Entries = append(fragment.Entries, content)
+		}
+		fragment.Body = encoded.readBytes(int(encoded.readVarint()))
+		if len(fragments) == 0 {
+			fragment.Size = location.size // Only the sum of the sizes matters.
+		}
+		fragments = append(fragments, fragment)
+	}
+	return id, fragments
+}
+
+// compactRead is a compact trace that has the given index among the results of a read.
+type compactRead struct {
+	index     int
+	id        model.TraceID
+	fragments []compact.Fragment
+}
+
+// expandTraces sets the results of traces, whose entries have been read.
+func (s *Snapshot) expandTraces(traces []compactRead, results [][]byte) {
+	var expander otlp.Expander
+	for index := 0; index < len(traces) && s.err == nil; index++ {
+		trace := &traces[index]
+		data, err := expander.ExpandFragments(nil, &trace.id, trace.fragments)
+		results[trace.index] = data
+		s.recordError(err)
+	}
+}
