@@ -73,3 +73,24 @@ func TestGenExitsNonZeroOnAViolation(t *testing.T) {
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, "violations of P5")
 }
+
+func TestShardedGenVerifiesTheTargetProfile(t *testing.T) {
+	t.Parallel()
+	node := harness.Start(t, harness.Options{IsCPUIntensive: true}).Nodes[0]
+	ledgers := []string{filepath.Join(t.TempDir(), "ledger"), filepath.Join(t.TempDir(), "ledger")}
+	results := make([]harness.CommandResult, len(ledgers))
+	var shards sync.WaitGroup
+	for index, ledger := range ledgers {
+		shards.Go(func() {
+			results[index] = harness.TryCommand(t, "gen", "--verify", "--profile=target", "--seed=1", "--rate=8000",
+				"--duration=3s", "--flows=50", "--hosts=4", "--long=0.1", "--batch-links=0.3", "--duplicates=0.1",
+				"--api="+node.API, "--endpoint="+node.OTLPGRPC, "--ledger="+ledger, "--shard-count=2",
+				fmt.Sprint("--shard-index=", index))
+		})
+	}
+	shards.Wait()
+	for _, result := range results {
+		require.Zero(t, result.ExitCode, "%s\n%s", result.Stdout, result.Stderr)
+	}
+	harness.RunCommand(t, append([]string{"gen", "--merge"}, ledgers...)...)
+}

@@ -138,6 +138,8 @@ func TestReadAPIAndInspectionCommands(t *testing.T) {
 			"errors=true":                   {"refund"},
 			"complete=false":                {"orphan"},
 			"new=false":                     {"orphan"},
+
+			"trace_id_prefix=" + harness.NewTraceID(6).String(): {"refund"},
 		} {
 			names, _ := listFlows(query)
 			require.Equal(t, expected, names, query)

@@ -44,6 +44,10 @@ paths:
           schema: {$ref: "#/components/schemas/Time"}
         - {name: min_count, in: query, description: Lowest occurrence_count., schema: {type: integer, minimum: 0}}
         - {name: max_count, in: query, description: Highest occurrence_count., schema: {type: integer, minimum: 0}}
+        - name: trace_id_prefix
+          in: query
+          description: Leading bytes of the representative's trace ID, in hex.
+          schema: {type: string, pattern: "^([0-9a-fA-F]{2}){0,16}$"}
         - name: sort
           in: query
           description: With an order other than fingerprint, the header Flowdedup-Match-Count counts all matches.

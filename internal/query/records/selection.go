@@ -1,8 +1,10 @@
 package records
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"math"
 	"slices"
@@ -24,6 +26,7 @@ type selection struct {
 	isComplete, isNew, isSubset, hasErrors *bool
 	minCount, maxCount                     uint64
 	newSince                               model.Time
+	traceIDPrefix                          []byte
 	// after, if set, excludes the fingerprints up to and including it.
 	after *model.Fingerprint
 	// getRank is nil for fingerprint order. Otherwise records are in descending order of rank.
@@ -44,6 +47,11 @@ func parseSelection(p *query.Parameters) *selection {
 		minCount:  uint64(p.GetCount("min_count", 0)), maxCount: uint64(p.GetCount("max_count", math.MaxInt)),
 		newSince: p.GetTime("new_since", 0),
 		offset:   p.GetCount("offset", 0), limit: cmp.Or(p.GetCount("limit", 0), math.MaxInt),
+	}
+	prefix := p.GetText("trace_id_prefix")
+	var err error
+	if s.traceIDPrefix, err = hex.DecodeString(prefix); err != nil || len(s.traceIDPrefix) > len(model.TraceID{}) {
+		p.RejectRequest("trace_id_prefix %.80q is not an even number of at most 32 hex digits", prefix)
 	}
 	if after := new(model.Fingerprint); p.ReadValue("after", after) {
 		s.after = after
@@ -71,7 +79,7 @@ func parseSelection(p *query.Parameters) *selection {
 
 func (s *selection) hasFilter() bool {
 	return !s.labels.IsEmpty() || cmp.Or(s.isComplete, s.isNew, s.isSubset, s.hasErrors) != nil ||
-		s.minCount > 0 || s.maxCount < math.MaxInt || s.newSince != 0
+		s.minCount > 0 || s.maxCount < math.MaxInt || s.newSince != 0 || len(s.traceIDPrefix) > 0
 }
 
 func matchesFlag(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
@@ -81,6 +89,7 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 		matchesFlag(s.isSubset, record.Novelty == registry.SubsetFlow) &&
 		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
 		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
+		bytes.HasPrefix(record.Representative.ID[:], s.traceIDPrefix) &&
 		(s.after == nil || *s.after != record.Key.Fingerprint)
 }
 
@@ -142,7 +151,7 @@ func (r *Reader) NewRecordSource(recordQuery registry.RecordQuery) query.PageSou
 func (r *Reader) scanMatches(
 	ctx context.Context, recordQuery registry.RecordQuery, s *selection, visit func(*registry.Record) error,
 ) error {
-	recordQuery.MinTraceCount = s.minCount
+	recordQuery.MinTraceCount, recordQuery.TraceIDPrefix = s.minCount, s.traceIDPrefix
 	return r.ScanBucket(ctx, recordQuery, func(record *registry.Record) error {
 		if !s.matchesHeader(record) {
 			return nil

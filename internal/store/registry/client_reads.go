@@ -57,7 +57,7 @@ func (c *Client) VisitRecords(
 		Lower:    newKey(headerTable).addTime(query.Bucket).addID(query.From),
 		Upper:    newKey(headerTable).addTime(query.Bucket + 1),
 		PageSize: query.FirstPageSize,
-		Detail:   query.Detail, MinTraceCount: query.MinTraceCount,
+		Detail:   query.Detail, MinTraceCount: query.MinTraceCount, TraceIDPrefix: query.TraceIDPrefix,
 	}, visit)
 }
 

@@ -52,6 +52,8 @@ type scan struct {
 	Sought *featureQuery `cbor:",omitempty"`
 	// MinTraceCount is RecordQuery.MinTraceCount.
 	MinTraceCount uint64 `cbor:",omitempty"`
+	// TraceIDPrefix is RecordQuery.TraceIDPrefix.
+	TraceIDPrefix []byte `cbor:",omitempty"`
 }
 
 // page is a prefix of the result of a scan. Next is the Lower of the remainder, or empty at the end.

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -55,6 +56,9 @@ func readPage[Item any](
 func (s *Snapshot) listRecords(rows scan) page[*Record] {
 	result := readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (*Record, int) {
 		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
+		if !bytes.HasPrefix(record.Representative.ID[:], rows.TraceIDPrefix) {
+			return nil, 0
+		}
 		return record, s.prefetchLists(record, rows.Detail)
 	})
 	if len(result.Items) > 0 && rows.Detail != WithoutCounts {
@@ -69,7 +73,7 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 	return result
 }
 
-// scanCounts reads the stored counts of records, which are consecutive.
+// scanCounts reads the stored counts of records, which are in order of key.
 func (s *Snapshot) scanCounts(records []*Record) {
 	// The counts table has the same order, with additional rows for the claims that are not stored.
 	upper := newKey(countsTable).addRecord(records[len(records)-1].Key).getEnd()

@@ -133,6 +133,8 @@ type RecordQuery struct {
 	FirstPageSize int
 	// MinTraceCount lets a shard omit the records with fewer traces. One of version 3 does not.
 	MinTraceCount uint64
+	// TraceIDPrefix lets a shard omit the records whose representative's ID starts otherwise. One of version 5 does not.
+	TraceIDPrefix []byte
 }
 
 // Totals are the sums of one shard, over one bucket or over the life of the cluster.

@@ -27,6 +27,7 @@ type Workload struct {
 	traceInterval float64        // nanoseconds between the starts of consecutive traces of this shard
 	layout        *messageLayout // nil for EncoderPlain
 	flood         *flood         // nil without Config.Flood
+	traceIDPrefix []byte
 }
 
 // NewWorkload applies the defaults to config, validates it and builds the flows of its profile.
@@ -45,6 +46,9 @@ func NewWorkload(config Config) (*Workload, error) {
 		w.catalog = buildFinchlineCatalog(&config, w.key)
 	case ProfileTarget:
 		w.catalog = buildTargetCatalog(&config, w.key)
+		if config.ShardCount > 1 {
+			w.traceIDPrefix = binary.BigEndian.AppendUint16(nil, uint16(config.ShardIndex))
+		}
 	case ProfileLoops:
 		w.catalog = buildLoopsCatalog(config.Flows, config.Services, w.key)
 	case ProfileDemo:
@@ -76,19 +80,27 @@ func (w *Workload) String() string {
 
 func (w *Workload) getTraceKey(trace TraceNumber) randomKey { return w.key.deriveKey(uint64(trace)) }
 
-// GetTraceID returns the ID of trace: its random key, followed by its number masked with a value derived from the key.
+// GetTraceIDPrefix returns the bytes that start each trace ID of this shard, and none of another shard. It is empty
+// unless the run has several shards and ProfileTarget.
+func (w *Workload) GetTraceIDPrefix() []byte { return w.traceIDPrefix }
+
+// GetTraceID returns the ID of trace: its random key, whose first bytes GetTraceIDPrefix replaces, followed by its
+// number masked with a value derived from those eight bytes.
 func (w *Workload) GetTraceID(trace TraceNumber) (id [16]byte) {
-	key := w.getTraceKey(trace)
-	binary.LittleEndian.PutUint64(id[:8], uint64(key))
-	binary.LittleEndian.PutUint64(id[8:], uint64(trace)^uint64(key.deriveKey(saltTraceID)))
+	binary.LittleEndian.PutUint64(id[:8], uint64(w.getTraceKey(trace)))
+	copy(id[:], w.traceIDPrefix)
+	binary.LittleEndian.PutUint64(id[8:], uint64(trace)^getNumberMask(&id))
 	return id
+}
+
+func getNumberMask(id *[16]byte) uint64 {
+	return uint64(randomKey(binary.LittleEndian.Uint64(id[:8])).deriveKey(saltTraceID))
 }
 
 // FindTrace is the inverse of GetTraceID. It returns false for an ID of another shard, seed or client.
 func (w *Workload) FindTrace(id [16]byte) (TraceNumber, bool) {
-	key := randomKey(binary.LittleEndian.Uint64(id[:8]))
-	trace := TraceNumber(binary.LittleEndian.Uint64(id[8:]) ^ uint64(key.deriveKey(saltTraceID)))
-	return trace, w.getTraceKey(trace) == key && int(trace>>traceIndexBits) == w.config.ShardIndex
+	trace := TraceNumber(binary.LittleEndian.Uint64(id[8:]) ^ getNumberMask(&id))
+	return trace, w.GetTraceID(trace) == id && int(trace>>traceIndexBits) == w.config.ShardIndex
 }
 
 // deriveSpanID returns a span ID that is never zero.

@@ -9,7 +9,9 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -169,16 +171,22 @@ func (c *apiClient) getJSON(ctx context.Context, path string, result any) error 
 	return c.readResponse(ctx, path, func(body io.Reader) error { return json.UnmarshalRead(body, result) })
 }
 
-// readRecords calls visit, concurrently, for at most limit records of the bucket that starts at bucketMs. It returns
-// true if it has read all records.
-func (c *apiClient) readRecords(ctx context.Context, bucketMs int64, limit int, visit func(*apiRecord)) (bool, error) {
+// readRecords calls visit, concurrently, for at most limit records of the bucket that starts at bucketMs, whose trace
+// IDs start with prefix. It returns true if it has read all such records.
+func (c *apiClient) readRecords(
+	ctx context.Context, bucketMs int64, prefix []byte, limit int, visit func(*apiRecord),
+) (bool, error) {
 	var decoders errgroup.Group
 	decoders.SetLimit(runtime.GOMAXPROCS(0))
 	isAtEnd := false
-	path := "/api/v1/buckets/" + formatTime(bucketMs) + "/representatives"
+	parameters := url.Values{}
 	if limit < math.MaxInt {
-		path += fmt.Sprint("?limit=", limit)
+		parameters.Set("limit", strconv.Itoa(limit))
 	}
+	if len(prefix) > 0 {
+		parameters.Set("trace_id_prefix", hex.EncodeToString(prefix))
+	}
+	path := "/api/v1/buckets/" + formatTime(bucketMs) + "/representatives?" + parameters.Encode()
 	err := c.readResponse(ctx, path, func(body io.Reader) error {
 		reader := bufio.NewReaderSize(body, 64<<10)
 		for range limit {

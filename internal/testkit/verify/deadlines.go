@@ -3,6 +3,10 @@ package verify
 // maxSealingTimeMs bounds the time from storing the last of an overload's overdue shapes to sealing its bucket.
 const maxSealingTimeMs = 5_000
 
+func (v *verifier) isOverdue(bucket *observedBucket, timeMs int64) bool {
+	return v.config.Deadline > 0 && timeMs > bucket.startMs+v.timing.bucket+v.config.Deadline.Milliseconds()
+}
+
 // checkDeadlines checks P2's deadline for every record and for the sealing of every bucket. Only the incomplete shapes
 // of a bucket with torn traces, and those queued behind an overdue one, may miss it and delay sealing.
 func (v *verifier) checkDeadlines() {
@@ -11,9 +15,7 @@ func (v *verifier) checkDeadlines() {
 	var backlogEndMs int64
 	for _, bucket := range v.listBuckets() {
 		endMs := bucket.startMs + v.timing.bucket
-		isOverdue := func(timeMs int64) bool {
-			return v.config.Deadline > 0 && timeMs > endMs+v.config.Deadline.Milliseconds()
-		}
+		isOverdue := func(timeMs int64) bool { return v.isOverdue(bucket, timeMs) }
 		isOverloaded := bucket.hasTornShapes || backlogEndMs > endMs
 		if isOverloaded && isOverdue(bucket.lastIncompleteMs) {
 			backlogEndMs = max(backlogEndMs, bucket.lastIncompleteMs)

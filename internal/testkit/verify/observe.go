@@ -249,7 +249,13 @@ func (v *verifier) checkSealed(ctx context.Context, lastStartMs int64) error {
 // readBucket reads at most limit records of bucket and compares them with the earlier reads.
 func (v *verifier) readBucket(ctx context.Context, bucket *observedBucket, limit int) error {
 	bucket.readCount++
-	isWhole, err := v.client.readRecords(ctx, bucket.startMs, limit, func(record *apiRecord) {
+	prefix := v.workload.GetTraceIDPrefix()
+	// The incomplete shapes of any shard can excuse a late seal.
+	if v.isOverdue(bucket, bucket.lastUnsealedMs) && limit == math.MaxInt {
+		prefix = nil
+	}
+	bucket.hasOtherRecords = bucket.hasOtherRecords || len(prefix) > 0
+	isWhole, err := v.client.readRecords(ctx, bucket.startMs, prefix, limit, func(record *apiRecord) {
 		v.observeRecord(bucket, record)
 	})
 	bucket.hasSealedRead = bucket.hasSealedRead || bucket.isSealed && err == nil

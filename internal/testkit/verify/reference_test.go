@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -298,6 +299,9 @@ func (s *referenceServer) serveRecords(request *http.Request) ([]any, error) {
 	}
 	var lines []any
 	for _, record := range records {
+		if !strings.HasPrefix(record.TraceID.String(), request.URL.Query().Get("trace_id_prefix")) {
+			continue
+		}
 		err = errors.Join(err, s.encodeMembers(&record))
 		lines = append(lines, record.apiRecord)
 	}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -77,6 +78,7 @@ func (v *verifier) replayWorkload() outcomeTable {
 			sum.addCount(key, expected.example, expected.count)
 		}
 	}
+	v.cacheShapes(sum.counts)
 	for key, expected := range sum.counts {
 		flowShape := v.getShape(expected.example, key.shape)
 		flow := ExpectedFlow{
@@ -88,6 +90,20 @@ func (v *verifier) replayWorkload() outcomeTable {
 		}
 	}
 	return outcomes
+}
+
+// cacheShapes computes the shapes of counts on all cores.
+func (v *verifier) cacheShapes(counts map[countKey]*expectedCount) {
+	keys := slices.Collect(maps.Keys(counts))
+	var workers sync.WaitGroup
+	for part := range slices.Chunk(keys, 1+len(keys)/runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for _, key := range part {
+				v.getShape(counts[key].example, key.shape)
+			}
+		})
+	}
+	workers.Wait()
 }
 
 // replayTraces processes the traces whose number modulo divisor is remainder.
@@ -142,14 +158,13 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 		*pending = pendingTrace{fragment.Flow, r.workload.GetFlowSpans(fragment.Flow), pending.deliveries[:0]}
 		r.pending[fragment.Trace] = pending
 	}
-	errorSpans, loops := r.getErrorSpans(fragment), r.workload.GetLoops(fragment.Flow)
+	loops := r.workload.GetLoops(fragment.Flow)
 	for _, attempt := range attempts {
 		arrival := Range{attempt.EarliestMs, attempt.LatestMs}
 		if !attempt.IsAcknowledged {
 			arrival = arrival.addRange(Range{-clockToleranceMs, clockToleranceMs + r.config.MaxSaveDelay.Milliseconds()})
 		}
-		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, errorSpans, attempt.IsSpooled, loops}
-		added.errorSpans &= added.spans
+		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, 0, attempt.IsSpooled, loops}
 		if r.hasSpool && !attempt.IsAcknowledged {
 			pending.deliveries = r.appendSpooledDeliveries(pending.deliveries, fragment, added)
 		} else {
@@ -161,22 +176,30 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 	}
 }
 
-// getErrorSpans returns the spans whose status code is ERROR in the trace of fragment.
-func (r *replay) getErrorSpans(fragment loadgen.Fragment) loadgen.SpanSet {
-	errorSpans, isCached := r.errorSpans[fragment.Flow]
+// getErrorSpans returns the spans whose status code is ERROR in trace.
+func (r *replay) getErrorSpans(trace loadgen.TraceNumber, flow int32) loadgen.SpanSet {
+	errorSpans, isCached := r.errorSpans[flow]
 	if !isCached {
-		for _, span := range regenerateSpans(r.workload, fragment.Trace) {
+		for _, span := range regenerateSpans(r.workload, trace) {
 			if span.Status().Code() == ptrace.StatusCodeError {
 				errorSpans |= span.set
 			}
 		}
-		r.errorSpans[fragment.Flow] = errorSpans
+		r.errorSpans[flow] = errorSpans
 	}
 	return errorSpans
 }
 
 func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	result := r.timing.computeOutcome(pending.deliveries, r.windows)
+	// Finding the errors regenerates the trace, so it is done only if they can count.
+	if result.lateSpans.Max > 0 {
+		for index := range pending.deliveries {
+			current := &pending.deliveries[index]
+			current.errorSpans = current.spans & r.getErrorSpans(trace, pending.flow)
+		}
+		result = r.timing.computeOutcome(pending.deliveries, result.windows)
+	}
 	r.windows = result.windows
 	r.countWindows(trace, pending.flow, &result)
 	if windows := result.windows; len(windows) > 0 {

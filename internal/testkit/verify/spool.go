@@ -12,7 +12,7 @@ func (r *replay) appendSpooledDeliveries(output []delivery, fragment loadgen.Fra
 	whole.arrival.Max = max(whole.arrival.Max, r.endMs)
 	for _, spans := range r.getServiceSpans(fragment) {
 		part := whole
-		part.spans, part.errorSpans = whole.spans&spans, whole.errorSpans&spans
+		part.spans &= spans
 		if part.spans != 0 {
 			output = append(output, part)
 		}

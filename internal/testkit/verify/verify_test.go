@@ -108,7 +108,11 @@ func TestCorrectServerPassesWithExactCounts(t *testing.T) {
 		"small samples":    func(s *scenario) { s.checks.SampleSize = 2 },
 		"identity change":  (*scenario).scheduleIdentityChange,
 		"subflows":         func(s *scenario) { s.load.SubflowFraction = 0.5 },
-		"batch links":      func(s *scenario) { s.load.BatchLinkFraction, s.checks.SampleSize = 0.2, 4 },
+		"target profile in shards": func(s *scenario) {
+			s.load.Profile, s.load.Hosts, s.load.ShardCount, s.load.LongFraction = loadgen.ProfileTarget, 4, 2, 0.1
+			s.load.BatchLinkFraction, s.load.OnceOnlyFraction = -1, 0.05
+		},
+		"batch links": func(s *scenario) { s.load.BatchLinkFraction, s.checks.SampleSize = 0.2, 4 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
