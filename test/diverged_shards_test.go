@@ -13,14 +13,12 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
 // The running node has newer memberships of its shards, which name it, and the founders' metadata does not list it.
 func TestRolledBackFoundersRecoverFromMeetingARunningLaterNode(t *testing.T) {
 	t.Parallel()
-	var failure error
 	synctest.Test(t, func(t *testing.T) {
 		c := simcluster.New(t, model.Settings{
 			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second, PartitionCount: 8, ShardCount: 16,
@@ -47,12 +45,23 @@ func TestRolledBackFoundersRecoverFromMeetingARunningLaterNode(t *testing.T) {
 			c.RestartNode(index)
 		}
 		time.Sleep(25 * time.Second)
+		flowCount, arrival := sendDistinctFlows(c, 0, 3*time.Second)
+		buckets := c.WaitUntilSealed(arrival)
+		listFlows := func() (traceIDs []string) {
+			for _, bucket := range buckets {
+				for _, record := range c.ReadRecords(bucket) {
+					traceIDs = append(traceIDs, fmt.Sprint(record.TraceID))
+				}
+			}
+			return traceIDs
+		}
+		stored := listFlows()
+		require.Len(t, stored, flowCount)
 		c.World.Heal()
 		time.Sleep(90 * time.Second)
 		require.Len(t, c.Exits, 1, "node d must have exited")
-		if status := getSimulatedStatus(t, c, 0); status.Health != api.HealthOK {
-			failure = fmt.Errorf("the health is %s: %v", status.Health, status.Problems)
-		}
+		require.ElementsMatch(t, stored, listFlows())
+		status := getSimulatedStatus(t, c, 0)
+		require.Equal(t, api.HealthOK, status.Health, status.Problems)
 	})
-	knownissues.ExpectFailure(t, failure)
 }

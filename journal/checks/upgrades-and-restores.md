@@ -29,7 +29,7 @@ Their percentiles are now the midpoints of unchanged bins. Two earlier runs at 2
 | One old or empty disk needs no operator | 6 rollbacks and wipes under load, 3 with a restart of all nodes | Holds; no mark |
 | Old disks that ran apart keep their data | 3 of 6 nodes, 25 s apart | They exit with status 3. The cluster loses none of its own records, and marks the spans that it lacks. That is several failures, and rejoining would delete the only copies. |
 | The same while the true history is stopped | 60 s apart | The true nodes exit and keep their directories, and the missing records are marked. Their message now says to save the directory. 23 records that were stored again changed `stored_at` without a mark. |
-| A running later node exits after an unstamped rollback | 3 of 4 nodes | **Failed**, and [fixed](../bugs/deltas-of-another-history.md). Shards can still stall, which is the known issue "Diverged shards". |
+| A running later node exits after an unstamped rollback | 3 of 4 nodes | **Failed**, and [fixed](../bugs/deltas-of-another-history.md). Its [replicas](../bugs/replicas-of-another-history.md) then still stalled shards, which is fixed too. |
 | Only `declare-lost` gives up committed entries | 2 of 3 and 2 of 5 nodes emptied beside a lagging replica | **Failed**, and [fixed](../emptied-quorum.md). Two rolled-back replicas are a stated limit. |
 | A shorter retention needs the header, and the CLI asks | 8 requests, and three answers on a terminal | Holds; a rejected request changes nothing |
 

@@ -334,8 +334,11 @@ func (d *delivery) decodeMessages() ([]*raftpb.Message, error) {
 // the local one belongs to a committed membership, so an empty replica is created for it.
 func (s *Service) resolveRecipient(id GroupID, request *delivery, message *raftpb.Message) *replica {
 	group := s.startedGroups[id]
+	if group == nil || group.placement.excludesNode(request.From) {
+		return nil
+	}
 	// Removed replicas that were restored together can elect a leader, whose IDs and terms collide with the group's.
-	if group == nil || group.replica != nil && group.record.Membership.HasRemoved(message.GetFrom()) {
+	if group.replica != nil && group.record.Membership.HasRemoved(message.GetFrom()) {
 		return nil
 	}
 	if message.GetTo() > group.record.ID {

@@ -60,6 +60,9 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 			peer.runID, peer.incomingToken = request.From.RunID, rand.Uint64()
 		}
 		group, err := s.getLoadedGroup(request.Group)
+		if err == nil && group.placement.excludesNode(request.From.Node) {
+			err = fmt.Errorf("node %q is not a member of the cluster", request.From.Node)
+		}
 		if err != nil {
 			reply(nil, err)
 			return
