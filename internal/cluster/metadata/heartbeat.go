@@ -32,11 +32,12 @@ func (s *Service) followLeader(ctx context.Context) error {
 		if response == nil {
 			continue
 		}
-		if err := s.receiveDeltas(response.Deltas); err != nil {
+		if err := s.receiveDeltas(s.fetchDeltas(ctx, response)); err != nil {
 			return err
 		}
 		current := s.GetState()
 		switch {
+		case current.Version == 0: // The source of the snapshot has not answered.
 		case current.IsRegistered(s.config.Self.Process):
 			isRegistered = true
 			s.renewLease(current)

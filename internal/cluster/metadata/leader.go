@@ -54,9 +54,9 @@ type leader struct {
 	changedCounters counterTable
 	// reportedEnds holds the ends from heartbeats that are not yet proposed.
 	reportedEnds streamEnds
-	// published is notified when publishedVersion increases.
-	published        notify.Broadcast
-	publishedVersion uint64
+	publication  *publication
+	// published is notified when publication is replaced.
+	published notify.Broadcast
 	// reported is notified at each heartbeat.
 	reported notify.Broadcast
 }
@@ -92,6 +92,7 @@ func (s *Service) newLeader() *leader {
 		Service: s, operations: make(chan *pendingOperation, maxPendingOperations), stopped: make(chan struct{}),
 		controller: control.New(s.config.Logger, s.Clock.GetMonotonicTime()),
 		counters:   s.machine.copyCounters(), changedCounters: counterTable{}, reportedEnds: streamEnds{},
+		publication: newPublication(0, 0),
 	}
 }
 
@@ -187,7 +188,7 @@ func (l *leader) commitBatch(ctx context.Context, batch []*pendingOperation, has
 	hasOperation := slices.ContainsFunc(batch, func(p *pendingOperation) bool { return !p.request.CommitsCounters })
 	l.hasUrgentChange = l.hasUrgentChange || hasOperation || !change.IsRoutine(base)
 	if l.isPublicationDue(next, hasStep) {
-		l.publishVersion(next.Version)
+		l.publishVersion(next)
 	}
 	return nil
 }
@@ -211,12 +212,12 @@ func (s *Service) proposeEntry(ctx context.Context, proposal *entry) error {
 	return err
 }
 
-// publishVersion releases the heartbeats that wait for a version up to version.
-func (l *leader) publishVersion(version uint64) {
+// publishVersion releases the heartbeats that wait for a version up to that of next.
+func (l *leader) publishVersion(next *state.State) {
 	l.publishedAt, l.hasUrgentChange = l.Clock.GetMonotonicTime(), false
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.publishedVersion = version
+	l.publication = newPublication(next.Version, len(next.Members))
 	l.published.NotifyAll()
 }
 
@@ -231,8 +232,9 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat
 		l.reported.NotifyAll()
 		l.recordCounters(request.Process, request.Status.Counters)
 		l.reportedEnds.addEnds(request.Status.StreamEnds)
+		l.publication.addSource(current, request)
 	}
-	published, isCurrent := l.published.WatchNext(), request.Version >= l.publishedVersion
+	published, isCurrent := l.published.WatchNext(), request.Version >= l.publication.version
 	l.mutex.Unlock()
 
 	if request.Version > current.Version {
@@ -242,28 +244,33 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat
 		_, err := l.handleOperation(ctx, &control.Operation{RunControlStep: true})
 		return &heartbeatResponse{}, err
 	}
+	maxHold := state.MaxHeartbeatHold + current.GetHeartbeatExtension()
 	isAwaited := len(current.Members) <= control.PromptClusterSize && request.Round < l.round.Load()
 	if request.IsClockDisputed {
 		l.SynchronizeClock()
 	} else if isCurrent && !isAwaited {
 		select {
 		case <-published:
-		case <-time.After(state.MaxHeartbeatHold + current.GetHeartbeatExtension()):
+		case <-time.After(maxHold):
 		case <-l.stopped:
 			return nil, consensus.ErrNotLeader
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return l.buildHeartbeatResponse(request, receivedAt)
+	response, err := l.waitForDeltas(ctx, request, receivedAt+maxHold-l.Clock.GetMonotonicTime())
+	if err != nil {
+		return nil, err
+	}
+	return l.completeHeartbeatResponse(response, request, receivedAt)
 }
 
-// buildHeartbeatResponse answers request, which arrived at the monotonic time receivedAt.
-func (l *leader) buildHeartbeatResponse(
-	request *control.Heartbeat, receivedAt time.Duration,
+// completeHeartbeatResponse adds the time to the response to request, which arrived at the monotonic time receivedAt.
+func (l *leader) completeHeartbeatResponse(
+	response *heartbeatResponse, request *control.Heartbeat, receivedAt time.Duration,
 ) (*heartbeatResponse, error) {
 	_ = l.Clock.ExamineWallGain(clock.PingTimeout) // Restarted members have no time before this response.
-	response := &heartbeatResponse{Deltas: l.machine.listDeltas(request.Version, request.TermID), Round: l.round.Load()}
+	response.Round = l.round.Load()
 	response.Slew, response.IsOwnReading = time.Duration(l.slew.Load()), request.Process == l.config.Self.Process
 	if !response.IsOwnReading && l.Clock.WaitForGapCheck(state.LeaderCallTimeout) != nil {
 		if isClosed(l.stopped) {

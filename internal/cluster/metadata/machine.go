@@ -12,11 +12,8 @@ import (
 const (
 	// snapshotEntryCount is the number of stored entries that one snapshot entry replaces.
 	snapshotEntryCount = 256
-	// maxHistoryCount and maxHistoryBytes bound the deltas kept for nodes that are behind.
-	maxHistoryCount = 1024
-	maxHistoryBytes = 8 << 20
-	// maxSnapshotAge is the number of versions for which an encoded snapshot is reused.
-	maxSnapshotAge = 16
+	// replicaHistoryCount is the history.maxCount of a replica.
+	replicaHistoryCount = 1024
 )
 
 // entry is a command of the metadata group, and a value in its key space.
@@ -34,30 +31,17 @@ type entry struct {
 // entry and the later entries, keyed by sequence number.
 type machine struct {
 	mutex    sync.Mutex
-	state    *state.State
+	history  history
 	counters counterTable
 	// streamEnds includes the streams that were sealed since the last snapshot entry.
 	streamEnds streamEnds
 	// hasLoss is true from a forced reconfiguration until the next delta.
 	hasLoss    bool
 	entryCount uint32
-
-	// history holds the deltas of the consecutive versions that end at state.Version.
-	history      []historyDelta
-	historyBytes int
-	// snapshot is the cached encoding of snapshotVersion.
-	snapshot        []byte
-	snapshotVersion uint64
-}
-
-// historyDelta is an encoded delta, and the State.GetTermID of its base.
-type historyDelta struct {
-	encoded    []byte
-	baseTermID uint64
 }
 
 func newMachine() *machine {
-	return &machine{state: &state.State{}, counters: counterTable{}, streamEnds: streamEnds{}}
+	return &machine{history: newHistory(replicaHistoryCount), counters: counterTable{}, streamEnds: streamEnds{}}
 }
 
 // NewMachine implements consensus.MachineFactory.
@@ -67,9 +51,8 @@ func (*machine) NewMachine() consensus.StateMachine { return newMachine() }
 func (m *machine) Load(reader *consensus.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.counters, m.hasLoss, m.entryCount = &state.State{}, counterTable{}, false, 0
+	m.history, m.counters, m.hasLoss, m.entryCount = newHistory(replicaHistoryCount), counterTable{}, false, 0
 	clear(m.streamEnds)
-	m.clearHistory()
 	err := reader.Scan(nil, nil, func(_, value []byte) (bool, error) {
 		_, err := m.applyEntry(value)
 		m.entryCount++
@@ -88,11 +71,12 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if m.entryCount >= snapshotEntryCount {
 		batch.DeleteRange(getEntryKey(0), nil)
 		m.entryCount = 0
-		m.streamEnds.deleteSealed(m.state)
+		m.streamEnds.deleteSealed(m.history.state)
 		snapshot := &entry{
-			Delta: encodeStoredSnapshot(m.state), Counters: m.counters, StreamEnds: m.streamEnds, IsLoss: m.hasLoss,
+			Delta: encodeStoredSnapshot(m.history.state), Counters: m.counters, StreamEnds: m.streamEnds,
+			IsLoss: m.hasLoss,
 		}
-		command = state.EncodeVersioned(m.state.FormatVersion, snapshot)
+		command = state.EncodeVersioned(m.history.state.FormatVersion, snapshot)
 	}
 	batch.Set(getEntryKey(m.entryCount), command)
 	m.entryCount++
@@ -118,16 +102,10 @@ func (m *machine) applyEntry(encoded []byte) (isApplied bool, err error) {
 		return false, err
 	}
 	if decoded.Delta != nil {
-		next, err := state.ApplyDeltas(m.state, decoded.Delta)
-		if err != nil || next == m.state {
+		isApplied, err = m.history.applyDelta(decoded.Delta)
+		if !isApplied {
 			return false, err
 		}
-		if next.Version == m.state.Version+1 {
-			m.appendHistory(decoded.Delta)
-		} else {
-			m.clearHistory()
-		}
-		m.state = next
 	}
 	maps.Copy(m.counters, decoded.Counters)
 	m.streamEnds.addEnds(decoded.StreamEnds)
@@ -135,22 +113,10 @@ func (m *machine) applyEntry(encoded []byte) (isApplied bool, err error) {
 	return true, nil
 }
 
-func (m *machine) appendHistory(encodedDelta []byte) {
-	m.history = append(m.history, historyDelta{encodedDelta, m.state.GetTermID()})
-	m.historyBytes += len(encodedDelta)
-	for len(m.history) > maxHistoryCount || m.historyBytes > maxHistoryBytes {
-		m.historyBytes -= len(m.history[0].encoded)
-		m.history[0] = historyDelta{}
-		m.history = m.history[1:]
-	}
-}
-
-func (m *machine) clearHistory() { m.history, m.historyBytes, m.snapshot = nil, 0, nil }
-
 func (m *machine) getState() *state.State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.state
+	return m.history.state
 }
 
 func (m *machine) isRecoveryNeeded() bool {
@@ -165,31 +131,8 @@ func (m *machine) copyCounters() counterTable {
 	return maps.Clone(m.counters)
 }
 
-// listDeltas returns the encoded deltas that lead to the current state from one with version and termID. Histories
-// that have diverged reuse versions, so a state with another termID gets a snapshot. termID is zero if it is unknown.
 func (m *machine) listDeltas(version, termID uint64) [][]byte {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if version >= m.state.Version {
-		return nil
-	}
-	oldestBase := m.state.Version - uint64(len(m.history))
-	if version != 0 && version >= oldestBase {
-		if deltas := m.history[version-oldestBase:]; termID == 0 || termID == deltas[0].baseTermID {
-			return appendEncodedDeltas(nil, deltas)
-		}
-	}
-	// A snapshot replaces only an older version.
-	if m.snapshot == nil || m.snapshotVersion < max(oldestBase, version+1) ||
-		m.snapshotVersion+maxSnapshotAge < m.state.Version {
-		m.snapshot, m.snapshotVersion = state.EncodeSnapshot(m.state), m.state.Version
-	}
-	return appendEncodedDeltas([][]byte{m.snapshot}, m.history[m.snapshotVersion-oldestBase:])
-}
-
-func appendEncodedDeltas(encoded [][]byte, deltas []historyDelta) [][]byte {
-	for _, delta := range deltas {
-		encoded = append(encoded, delta.encoded)
-	}
-	return encoded
+	return m.history.listDeltas(version, termID)
 }

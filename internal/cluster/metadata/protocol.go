@@ -29,6 +29,8 @@ var (
 type heartbeatResponse struct {
 	consensus.Redirect
 	Deltas [][]byte
+	// Source, if set, is a member from which to fetch the deltas.
+	Source *transport.Peer `cbor:",omitempty"`
 	// ClusterReading is taken when the response is sent, HoldDuration after the request arrived.
 	ClusterReading time.Duration
 	HoldDuration   time.Duration
@@ -108,4 +110,5 @@ func (s *Service) registerHandlers() {
 	handleOnLeader(s, statusMethod, requireQuorum((*leader).handleStatus))
 	handleOnLeader(s, countersMethod, requireQuorum((*leader).handleCounters))
 	consensus.HandleOnLeader(s.config.Transport, fetchMethod, s.handleFetch)
+	memberDeltasMethod.Handle(s.config.Transport, s.handleMemberDeltas)
 }

@@ -52,8 +52,9 @@ type Service struct {
 	// schedulingDelay is the value of NodeStatus.SchedulingDelay.
 	schedulingDelay atomic.Int64
 
-	// updateMutex serializes the writers of view.
+	// updateMutex protects history, and serializes the writers of view.
 	updateMutex sync.Mutex
+	history     history
 	view        atomic.Pointer[stateView]
 	// contactAt is when the last heartbeat response arrived, or nil.
 	contactAt atomic.Pointer[time.Time]
@@ -83,7 +84,7 @@ func New(config bootstrap.Config) (*Service, error) {
 		MaxSiblingCount: config.MaxSiblingCount, DurationThresholds: config.DurationThresholds,
 	}
 	s := &Service{
-		config: config, machine: newMachine(),
+		config: config, machine: newMachine(), history: newHistory(memberHistoryCount),
 		joined: make(chan struct{}), removed: make(chan struct{}),
 	}
 	s.Clock = clock.New(clock.Config{
@@ -92,7 +93,7 @@ func New(config bootstrap.Config) (*Service, error) {
 		ConfirmGap: func(checkedAt time.Duration) { s.Refusals.ConfirmGap(checkedAt) },
 	})
 	s.Refusals = refusals.NewRecorder(s.Clock, s.GetState)
-	s.view.Store(&stateView{state: &state.State{}, replaced: make(chan struct{})})
+	s.view.Store(&stateView{state: s.history.state, replaced: make(chan struct{})})
 	var err error
 	s.Bootstrap, err = bootstrap.Open(&s.config, s.describeMembership())
 	if err != nil {
@@ -247,10 +248,14 @@ func (s *Service) waitForState(ctx context.Context, isReached func(*state.State)
 func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
 	s.updateMutex.Lock()
 	defer s.updateMutex.Unlock()
-	previous := s.view.Load()
-	state, err := state.ApplyDeltas(previous.state, encodedDeltas...)
-	if err != nil || state == previous.state {
-		return err
+	for _, encoded := range encodedDeltas {
+		if _, err := s.history.applyDelta(encoded); err != nil {
+			return err
+		}
+	}
+	previous, state := s.view.Load(), s.history.state
+	if state == previous.state {
+		return nil
 	}
 	s.Bootstrap.RecordState(state)
 	s.declarePlacements(state)
