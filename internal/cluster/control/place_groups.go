@@ -13,8 +13,8 @@ const (
 	// foundingDelay is how long after the last join a new cluster with fewer nodes than expected
 	// places its shards and partitions.
 	foundingDelay = 5 * time.Second
-	// maxMovingGroups bounds the groups that copy a replica at once only to improve the balance.
-	maxMovingGroups = 4
+	// maxTransfersPerNode bounds the replicas that a node sends and receives at once only to improve the balance.
+	maxTransfersPerNode = 4
 	// replicasPerLeadership is the assumed cost of leading a shard, which includes fetching its traces, in replicas.
 	replicasPerLeadership = 2
 )
@@ -61,9 +61,9 @@ func (c *Controller) placeGroups(current *state.State, now time.Duration) {
 		return mayLead(member) && !c.nodes[member.Process.Node].status.IsStoringPaused
 	})
 	// The only node of a zone holds a replica of every shard, and in return leads fewer.
+	meanLoad := state.GroupSize * len(shards) / max(holders.countUnreserved(), 1)
 	for _, holder := range holders.candidates {
-		excess := holder.load - state.GroupSize*len(shards)/len(holders.candidates)
-		leaders.addLoad(holder.Process.Node, max(excess, 0)/replicasPerLeadership)
+		leaders.addLoad(holder.Process.Node, max(holder.load-meanLoad, 0)/replicasPerLeadership)
 	}
 	spreadLeaders(storingShards, leaders, current.GetExcessLag() > state.LagTolerance)
 }
@@ -72,32 +72,47 @@ func (c *Controller) placeGroups(current *state.State, now time.Duration) {
 func (c *Controller) placeReplicas(
 	current *state.State, groups []*state.Group, pool *candidatePool, now time.Duration,
 ) {
-	movingCount := 0
+	transfers := transferCounts{}
 	for _, group := range groups {
 		for _, node := range group.Desired {
 			pool.addLoad(node, 1)
 		}
-		if !isSettled(group) {
-			movingCount++
-		}
+		transfers.addGroup(group)
 	}
 	for index, group := range groups {
 		key := uint64(index)
 		fillGroup(current, group, pool, key)
 		members := current.LookUpMembers(group.Desired)
-		mayRebalance := isSettled(group) && movingCount < maxMovingGroups &&
+		mayRebalance := isSettled(group) && transfers[group.Leader] < maxTransfersPerNode &&
 			!slices.ContainsFunc(members, func(member *state.Member) bool { return member.IsDown })
+		pool.sortByCost(members)
 		for _, member := range members {
 			others := state.ExcludeNode(group.Desired, member.Process.Node)
 			holders := current.LookUpMembers(others)
 			best := pool.chooseCandidate(key, holders)
-			if best != nil && (c.isDeparting(member, now) || mayRebalance && pool.isBetter(best, member, holders)) {
+			if best == nil {
+				continue
+			}
+			hasCapacity := mayRebalance && transfers[best.Process.Node] < maxTransfersPerNode
+			if c.isDeparting(member, now) || hasCapacity && pool.isBetter(best, member, holders) {
 				group.Desired = slices.Insert(others, len(others), best.Process.Node)
 				pool.addLoad(member.Process.Node, -1)
 				best.load++
-				movingCount++
+				transfers.addGroup(group)
 				break
 			}
+		}
+	}
+}
+
+// transferCounts has the number of replicas that each node is sending or receiving.
+type transferCounts map[model.NodeID]int
+
+func (t transferCounts) addGroup(group *state.Group) {
+	for _, node := range group.Desired {
+		if !slices.Contains(group.Voters, node) {
+			t[group.Leader]++
+			t[node]++
 		}
 	}
 }
@@ -120,6 +135,19 @@ func fillGroup(current *state.State, group *state.Group, pool *candidatePool, ke
 	}
 }
 
+// sortByCost puts those of a group's members first that share the most failure domains with the others, and then those
+// with the highest load.
+func (p *candidatePool) sortByCost(members []*state.Member) {
+	costs, loads := map[*state.Member]int{}, map[*state.Member]int{}
+	for index, member := range members {
+		costs[member] = state.GetOverlapCost(member, slices.Concat(members[:index], members[index+1:])...)
+		if holder := p.byNode[member.Process.Node]; holder != nil {
+			loads[member] = holder.load
+		}
+	}
+	slices.SortStableFunc(members, func(a, b *state.Member) int { return cmp.Or(costs[b]-costs[a], loads[b]-loads[a]) })
+}
+
 // isBetter reports whether moving a replica from member to replacement separates it further from
 // holders, or else frees a reserved node, or else evens out the loads.
 func (p *candidatePool) isBetter(replacement *candidate, member *state.Member, holders []*state.Member) bool {
@@ -129,41 +157,6 @@ func (p *candidatePool) isBetter(replacement *candidate, member *state.Member, h
 		return gain >= 0
 	}
 	return cmp.Or(replacement.reservationCost-current.reservationCost, replacement.load+1-current.load) < 0
-}
-
-// spreadLeaders changes a group's preferred leader if it is not in pool, or leads at least two groups
-// more than another of the group's nodes. Nodes that are not in pool are preferred last, so that a leader
-// among them hands over even if it cannot reach the first. While hasBacklog, a leader in pool stays, because
-// its successor would fetch the current batch again.
-func spreadLeaders(groups []*state.Group, pool *candidatePool, hasBacklog bool) {
-	for _, group := range groups {
-		if len(group.Desired) > 0 {
-			pool.addLoad(group.Desired[0], 1)
-		}
-	}
-	for _, group := range groups {
-		for _, node := range group.Desired {
-			current, other := pool.byNode[group.Desired[0]], pool.byNode[node]
-			mustStay := hasBacklog && group.Desired[0] == group.Leader
-			if other != nil && (current == nil || !mustStay && other.load+1 < current.load) {
-				pool.addLoad(group.Desired[0], -1)
-				other.load++
-				preferLeader(group, node)
-			}
-		}
-		for _, node := range slices.Backward(group.Desired) {
-			if pool.byNode[node] != nil {
-				preferLeader(group, node)
-			}
-		}
-	}
-}
-
-// preferLeader moves node to the front of group.Desired if it is there at all.
-func preferLeader(group *state.Group, node model.NodeID) {
-	if slices.Index(group.Desired, node) > 0 {
-		group.Desired = append([]model.NodeID{node}, state.ExcludeNode(group.Desired, node)...)
-	}
 }
 
 func isSettled(group *state.Group) bool {

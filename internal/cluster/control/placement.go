@@ -64,6 +64,13 @@ func newHolderPool(current *state.State) *candidatePool {
 	return pool
 }
 
+func (p *candidatePool) countUnreserved() (count int) {
+	for _, holder := range p.candidates {
+		count += 1 - holder.reservationCost
+	}
+	return count
+}
+
 // addLoad changes the load of node if it is in the pool.
 func (p *candidatePool) addLoad(node model.NodeID, change int) {
 	if found := p.byNode[node]; found != nil {

@@ -29,8 +29,8 @@ const (
 	maxTakeoverPartitionCount = 1024
 
 	// LargeClusterSize is the node count from which epochs keep their full length and the metadata
-	// group's nodes hold no partitions or shards.
-	LargeClusterSize = 48
+	// group's nodes hold no partitions or shards. The others then suffice for one replica each.
+	LargeClusterSize = GroupSize + GroupSize*defaultShardCount
 )
 
 // NewConfiguration returns the configuration of a new cluster of nodeCount nodes. The zero fields of settings and
