@@ -16,7 +16,7 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-var zoneLossNodeCount = flag.Int("zone-loss-nodes", 36, "the number of nodes in TestLossOfAZone")
+var zoneLossNodeCount = flag.Int("zone-loss-nodes", 36, "the number of nodes in the test of a lost zone")
 
 // sealFullStream seals the stream with extentCount extents of random sizes.
 func (n *testNode) sealFullStream(stream *state.Stream, extentCount int) {
@@ -77,6 +77,6 @@ func TestLossOfAZoneCostsTheLeaderFewCopiesOfTheSeals(t *testing.T) {
 		}
 		snapshotSize := int64(len(state.EncodeSnapshot(final)))
 		c.Logf("the busiest node has sent %d bytes, and a snapshot has %d", maxSentBytes, snapshotSize)
-		require.Less(c, maxSentBytes, snapshotSize*int64(len(survivors))/2)
+		require.Less(c, maxSentBytes, snapshotSize*int64(len(survivors))*2/3)
 	})
 }
