@@ -145,7 +145,7 @@ type fakeSession struct {
 	closed chan struct{}
 }
 
-func (c *fakeCluster) dial(address, _ string) (Session, error) {
+func (c *fakeCluster) dial(_ context.Context, address, _ string) (Session, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.dialCount++

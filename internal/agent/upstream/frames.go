@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/agent/grpcclient"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/otlp/frame"
 )
@@ -33,12 +33,14 @@ func (s *grpcSession) updateFrameOffer(topology agentapi.Topology) {
 }
 
 // exportFrame returns false if the node has not saved encoded, and may accept its request as OTLP.
-func (s *grpcSession) exportFrame(ctx context.Context, encoded *frame.Frame) (result Result, isFinal bool) {
+func (s *grpcSession) exportFrame(
+	ctx context.Context, request grpcclient.Request, encoded *frame.Frame,
+) (result Result, isFinal bool) {
 	message := s.frames.BuildMessage(encoded)
-	result = s.sendMessage(ctx, message)
+	result = s.sendMessage(ctx, request, message)
 	if status.Code(result.Err) == codes.FailedPrecondition {
 		s.frames.DiscardIDs(message)
-		result = s.sendMessage(ctx, frame.BuildCompleteMessage(encoded))
+		result = s.sendMessage(ctx, request, frame.BuildCompleteMessage(encoded))
 	}
 	if result.Outcome == Rejected || status.Code(result.Err) == codes.Unimplemented {
 		s.stopFrames(result.Err)
@@ -47,19 +49,21 @@ func (s *grpcSession) exportFrame(ctx context.Context, encoded *frame.Frame) (re
 	return result, true
 }
 
-func (s *grpcSession) sendMessage(ctx context.Context, message frame.Message) Result {
-	buffers := mem.BufferSlice{mem.SliceBuffer(message.Header), mem.SliceBuffer(message.Record)}
-	return s.invoke(ctx, agentapi.FrameMethod, buffers, func(response []byte) []byte {
-		receipt, size := protowire.ConsumeBytes(response)
+func (s *grpcSession) sendMessage(ctx context.Context, request grpcclient.Request, message frame.Message) Result {
+	request.Method, request.Message = agentapi.FrameMethod, [2][]byte{message.Header, message.Record}
+	response, err := s.client.Invoke(ctx, request)
+	if err == nil {
+		receipt, size := protowire.ConsumeBytes(response.Message)
+		response.Message = response.Message[max(size, 0):]
 		if err := errors.Join(protowire.ParseError(size), s.frames.AddReceipt(message, receipt)); err != nil {
 			s.stopFrames(err)
 		}
-		return response[max(size, 0):]
-	})
+	}
+	return classifyResponse(response, err)
 }
 
 func (s *grpcSession) stopFrames(cause error) {
 	if !s.frames.hasFailed.Swap(true) {
-		s.config.Logger.Info("sending OTLP instead of frames on a connection", "address", s.client.Target(), "cause", cause)
+		s.config.Logger.Info("sending OTLP instead of frames on a connection", "address", s.address, "cause", cause)
 	}
 }

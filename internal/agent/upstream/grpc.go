@@ -4,24 +4,24 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/s2"
 	collectorpb "go.opentelemetry.io/proto/otlp/collector/trace/v1"
-	"google.golang.org/grpc"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"flowdedup/internal/agent/grpcclient"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/frame"
@@ -29,6 +29,7 @@ import (
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 )
 
 // maxCompressedRequestSize leaves room for the growth of incompressible data, since a node limits both sizes.
@@ -50,101 +51,127 @@ type GRPCConfig struct {
 
 // grpcSession implements Session with gRPC. It sends frames if it can, and otherwise OTLP.
 type grpcSession struct {
-	config *GRPCConfig
-	frames frameSession
-	client *grpc.ClientConn
-	// headers has the names and values that every call sends.
-	headers         []string
-	topologyRequest []byte
-	lacksTopology   atomic.Bool
+	config        *GRPCConfig
+	frames        frameSession
+	client        *grpcclient.Connection
+	address       string
+	lacksTopology atomic.Bool
+}
+
+// snappyWriters pools *s2.Writer.
+var snappyWriters = sync.Pool{
+	New: func() any { return s2.NewWriter(nil, s2.WriterSnappyCompat(), s2.WriterConcurrency(1)) },
 }
 
 // NewGRPCDialer returns the Dialer of an agent.
 func NewGRPCDialer(config GRPCConfig) Dialer {
-	dial := func(ctx context.Context, address string) (net.Conn, error) { return config.Network.Dial(ctx, address) }
-	return func(address, serverName string) (Session, error) {
+	return func(ctx context.Context, address, serverName string) (Session, error) {
 		tlsConfig, token, err := config.Credentials.Load()
 		if err != nil {
 			return nil, err
 		}
-		transport := insecure.NewCredentials()
+		socket, err := config.Network.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		client := grpcclient.Config{
+			Scheme: "http", Authority: address, Headers: []hpack.HeaderField{{Name: "user-agent", Value: "flowdedup-agent"}},
+		}
 		if tlsConfig != nil {
 			tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, serverName)
-			transport = credentials.NewTLS(tlsConfig)
+			client.Scheme, client.Authority = "https", tlsConfig.ServerName
+			socket, err = startTLS(ctx, socket, tlsConfig)
 		}
-		session := &grpcSession{config: &config, topologyRequest: codec.Encode(agentapi.TopologyRequest{Zone: config.Zone})}
+		if err != nil {
+			return nil, err
+		}
 		if token != "" {
-			session.headers = []string{"authorization", "Bearer " + token}
+			client.Headers = append(client.Headers, hpack.HeaderField{Name: "authorization", Value: "Bearer " + token})
 		}
-		session.client, err = grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(transport), grpc.WithContextDialer(dial), grpc.WithUserAgent("flowdedup-agent"),
-			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(bytesCodec{})),
-			// A static window saves the PING with which gRPC measures the bandwidth after a response.
-			grpc.WithStaticStreamWindowSize(64<<10), grpc.WithReadBufferSize(4<<10), grpc.WithWriteBufferSize(128<<10))
-		return session, err
+		return &grpcSession{config: &config, address: address, client: grpcclient.NewConnection(socket, client)}, nil
 	}
+}
+
+// startTLS closes socket if it fails.
+func startTLS(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn, error) {
+	// Small records would cost both sides a system call for each 1,200 bytes.
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{http2.NextProtoTLS}, true
+	encrypted := tls.Client(socket, config)
+	if err := encrypted.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return encrypted, nil
 }
 
 func (s *grpcSession) Export(ctx context.Context, payload Payload, arrivalDeadline model.Time) Result {
-	ctx = metadata.AppendToOutgoingContext(ctx, s.headers...)
+	var request grpcclient.Request
 	if arrivalDeadline != 0 {
-		ctx = metadata.AppendToOutgoingContext(ctx, agentapi.DeadlineHeader, strconv.Itoa(int(arrivalDeadline)))
+		request.Header = hpack.HeaderField{Name: agentapi.DeadlineHeader, Value: strconv.Itoa(int(arrivalDeadline))}
 	}
 	if payload.Frame != nil && s.frames.isUsable() {
-		if result, isFinal := s.exportFrame(ctx, payload.Frame); isFinal {
+		if result, isFinal := s.exportFrame(ctx, request, payload.Frame); isFinal {
 			return result
 		}
 	}
-	keepResponse := func(response []byte) []byte { return response }
-	if len(payload.Data) > maxCompressedRequestSize {
-		// gRPC can read an uncompressed message after a cancelled call has returned.
-		return s.invoke(ctx, otlp.ExportMethod, wrapBytes(bytes.Clone(payload.Data)), keepResponse)
+	request.Method, request.Message[0] = otlp.ExportMethod, payload.Data
+	if len(payload.Data) > 0 && len(payload.Data) <= maxCompressedRequestSize {
+		request.Encoding, request.Message[0] = "snappy", compressWithSnappy(payload.Data)
 	}
-	return s.invoke(ctx, otlp.ExportMethod, wrapBytes(payload.Data), keepResponse, grpc.UseCompressor(snappyName))
+	return classifyResponse(s.client.Invoke(ctx, request))
 }
 
-func wrapBytes(message []byte) mem.BufferSlice { return mem.BufferSlice{mem.SliceBuffer(message)} }
-
-// invoke makes one call. extractResponse returns the ExportTraceServiceResponse in the response of method.
-func (s *grpcSession) invoke(
-	ctx context.Context, method string, request mem.BufferSlice, extractResponse func([]byte) []byte,
-	options ...grpc.CallOption,
-) Result {
-	var (
-		header   metadata.MD
-		server   peer.Peer
-		response []byte
-	)
-	options = append(options, grpc.Header(&header), grpc.Peer(&server))
-	switch err := s.client.Invoke(ctx, method, request, &response, options...); {
-	case err == nil:
-		return parseAcknowledgement(header, extractResponse(response))
-	case server.Addr == nil: // The call never had a stream.
-		return Result{Outcome: Refused, Err: err}
-	default:
-		return classifyFailure(status.Convert(err))
-	}
+// compressWithSnappy returns the framed format.
+func compressWithSnappy(data []byte) []byte {
+	output, writer := bytes.NewBuffer(make([]byte, 0, len(data)/4)), snappyWriters.Get().(*s2.Writer)
+	defer snappyWriters.Put(writer)
+	writer.Reset(output)
+	_ = writer.EncodeBuffer(data) // A bytes.Buffer returns no error.
+	_ = writer.Close()
+	writer.Reset(nil)
+	return output.Bytes()
 }
 
-func parseAcknowledgement(header metadata.MD, message []byte) (result Result) {
-	var response collectorpb.ExportTraceServiceResponse
-	if err := proto.Unmarshal(message, &response); err != nil {
+// classifyResponse takes the result of a call whose message is an ExportTraceServiceResponse.
+func classifyResponse(response grpcclient.Response, err error) Result {
+	if err == nil {
+		return parseAcknowledgement(response)
+	}
+	result := classifyFailure(status.Convert(err))
+	if response.IsUnsent && result.Outcome == Unconfirmed {
+		result.Outcome = Refused
+	}
+	return result
+}
+
+func parseAcknowledgement(response grpcclient.Response) (result Result) {
+	var message collectorpb.ExportTraceServiceResponse
+	if err := proto.Unmarshal(response.Message, &message); err != nil {
 		return Result{Outcome: Unconfirmed, Err: status.Errorf(codes.Internal, "invalid response: %v", err)}
 	}
-	result.RejectedSpans = int(response.GetPartialSuccess().GetRejectedSpans())
-	result.RejectionReason = response.GetPartialSuccess().GetErrorMessage()
-	// These are absent if the endpoint is a proxy that drops them, and the last two unless it is another agent.
-	arrival, _ := strconv.ParseInt(strings.Join(header.Get(agentapi.ArrivalHeader), ""), 10, 64)
-	result.AttemptCount, _ = strconv.Atoi(strings.Join(header.Get(agentapi.AttemptsHeader), ""))
-	result.Arrival, result.IsSpooled = model.Time(arrival), len(header.Get(agentapi.SpooledHeader)) > 0
-	result.LeaveRate, _ = strconv.ParseFloat(strings.Join(header.Get(agentapi.LeaveHeader), ""), 64)
+	result.RejectedSpans = int(message.GetPartialSuccess().GetRejectedSpans())
+	result.RejectionReason = message.GetPartialSuccess().GetErrorMessage()
+	// A proxy can drop these headers, and only another agent sends the last two.
+	for _, field := range response.Fields {
+		switch field.Name {
+		case agentapi.ArrivalHeader:
+			arrival, _ := strconv.ParseInt(field.Value, 10, 64)
+			result.Arrival = model.Time(arrival)
+		case agentapi.LeaveHeader:
+			result.LeaveRate, _ = strconv.ParseFloat(field.Value, 64)
+		case agentapi.AttemptsHeader:
+			result.AttemptCount, _ = strconv.Atoi(field.Value)
+		case agentapi.SpooledHeader:
+			result.IsSpooled = true
+		}
+	}
 	return result
 }
 
 func classifyFailure(failure *status.Status) Result {
 	delay, hasHint := otlp.FindRetryDelay(failure)
 	result := Result{Outcome: Unconfirmed, Err: failure.Err(), RetryDelay: delay}
-	// UNAVAILABLE without a hint comes from the client library or a proxy, after a broken connection.
+	// UNAVAILABLE without a hint comes from package grpcclient or a proxy, after a broken connection.
 	switch code := failure.Code(); {
 	case hasHint && strings.Contains(failure.Message(), limitMarker):
 		result.Outcome = Limited
@@ -160,15 +187,14 @@ func (s *grpcSession) Probe(ctx context.Context) (topology agentapi.Topology, er
 	if s.lacksTopology.Load() {
 		return s.probeWithExport(ctx)
 	}
-	var message []byte
-	callContext := metadata.AppendToOutgoingContext(ctx, s.headers...)
-	err = s.client.Invoke(callContext, agentapi.TopologyMethod, wrapBytes(s.topologyRequest), &message)
+	message := codec.Encode(agentapi.TopologyRequest{Zone: s.config.Zone})
+	response, err := s.client.Invoke(ctx, grpcclient.Request{Method: agentapi.TopologyMethod, Message: [2][]byte{message}})
 	if status.Code(err) == codes.Unimplemented {
 		s.lacksTopology.Store(true)
 		return s.probeWithExport(ctx)
 	}
 	if err == nil {
-		err = codec.Decode(message, &topology)
+		err = codec.Decode(response.Message, &topology)
 	}
 	if err == nil {
 		s.updateFrameOffer(topology)
@@ -176,10 +202,6 @@ func (s *grpcSession) Probe(ctx context.Context) (topology agentapi.Topology, er
 	return topology, err
 }
 
-func (s *grpcSession) WaitForEnd(ctx context.Context) {
-	s.client.WaitForStateChange(ctx, connectivity.Ready)
-}
+func (s *grpcSession) WaitForEnd(ctx context.Context) { _ = notify.Wait(ctx, s.client.GetEnd()) }
 
-func (s *grpcSession) Close() {
-	_ = s.client.Close() // It fails only if it is repeated.
-}
+func (s *grpcSession) Close() { s.client.Close() }

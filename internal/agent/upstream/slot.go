@@ -155,7 +155,10 @@ func (s *slot) getMaxBackoff() time.Duration {
 // connect replaces the slot's connection only once the new one has answered.
 func (s *slot) connect(ctx context.Context, candidate target) error {
 	p := s.pool
-	session, err := p.config.Dial(candidate.Address, candidate.serverName)
+	deadline := time.Now().Add(s.dialTimeout)
+	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
+	defer cancelDial()
+	session, err := p.config.Dial(dialContext, candidate.Address, candidate.serverName)
 	if err != nil {
 		return err
 	}
@@ -164,7 +167,7 @@ func (s *slot) connect(ctx context.Context, candidate target) error {
 		pool: p, target: candidate, session: session, createdAt: time.Now(), needsProbe: notify.NewSignal(),
 		maxAge: addJitter(maxConnectionAge), cancel: cancel, minRoundTrip: math.MaxInt64,
 	}
-	err = c.probe(ctx, s.dialTimeout)
+	err = c.probe(ctx, time.Until(deadline))
 	if err == nil {
 		err = s.installConnection(c)
 	}

@@ -21,9 +21,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// Dialer returns a session with the node at address, whose certificate has serverName. The first call of the session
-// may make the connection.
-type Dialer func(address, serverName string) (Session, error)
+// Dialer connects to the node at address, whose certificate has serverName. ctx bounds only the call.
+type Dialer func(ctx context.Context, address, serverName string) (Session, error)
 
 // Payload is the content of a request.
 type Payload struct {
