@@ -27,7 +27,7 @@ type options struct {
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
 	Cluster     clusterOptions          `embed:"" group:"Local cluster"`
 
-	Agents bool `group:"Load" help:"Give each host its own agent, in this process."`
+	Agents agentfleet.Fleet `group:"Load" embed:""`
 
 	Reference bool `help:"The reference load: Collector-encoded gzip over TLS, default bucket and lookback."`
 
@@ -83,11 +83,11 @@ func (o *options) runBenchmark(ctx context.Context) error {
 	if err := o.Credentials.LoadCredentials(&o.Load); err != nil {
 		return err
 	}
-	if o.Agents {
+	if o.Agents.IsEnabled {
 		o.Load.Compression = "none" // --reference compresses.
-		if err := agentfleet.Configure(&o.Load, &o.Credentials.ClientFlags); err != nil {
-			return err
-		}
+	}
+	if err := o.Agents.Configure(&o.Load, &o.Credentials.ClientFlags); err != nil {
+		return err
 	}
 	samples, err := loadgen.NewSampleWriter(os.Stderr, progressInterval, o.TimeSeries)
 	if err != nil {

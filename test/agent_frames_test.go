@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -13,10 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -44,7 +47,8 @@ func TestFramesOfManyAgentsSurviveFaultsOfNodes(t *testing.T) {
 	load := cluster.StartLoad(func(config *loadgen.Config, _ *verify.Config) {
 		config.Rate, config.Hosts, config.BatchSize, config.Encoder = 4000, 24, 32, loadgen.EncoderGo
 		config.Protocol, config.Compression = loadgen.ProtocolGRPC, "none"
-		require.NoError(t, agentfleet.Configure(config, new(credential.ClientFlags)))
+		fleet := agentfleet.Fleet{IsEnabled: true}
+		require.NoError(t, fleet.Configure(config, new(credential.ClientFlags)))
 	})
 	waitForFrames := func(node *harness.Node) {
 		countFrames := func() float64 { return node.SumMetric("flowdedup_ingest_frames_total", `"summarized"`) }
@@ -132,6 +136,21 @@ func (passThroughCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	return nil
 }
 
+// snappyCompressor lets a proxy read an agent's OTLP requests. gRPC then also compresses the responses.
+type snappyCompressor struct{}
+
+func init() { encoding.RegisterCompressor(snappyCompressor{}) }
+
+func (snappyCompressor) Name() string { return "snappy" }
+
+func (snappyCompressor) Compress(output io.Writer) (io.WriteCloser, error) {
+	return s2.NewWriter(output, s2.WriterSnappyCompat()), nil
+}
+
+func (snappyCompressor) Decompress(input io.Reader) (io.Reader, error) {
+	return s2.NewReader(input), nil
+}
+
 func dialWithoutCodec(t *testing.T, address string) *grpc.ClientConn {
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(passThroughCodec{})))
@@ -192,6 +211,9 @@ func TestAgentFallsBackToOTLPBehindAProxyAndAfterAMalformedFrame(t *testing.T) {
 			require.Empty(t, answer.Header.Get(agentapi.AttemptsHeader))
 			expected[service] = 8
 		}
+		invalid := agent.PostJSON(harness.BuildTraces(
+			harness.Span{Trace: harness.NewTraceID(10 + index), Service: "connect"}, harness.Span{Service: "connect"}))
+		require.Contains(t, invalid.Body, "partialSuccess")
 	}
 	// Each of an agent's two connections has to find out.
 	require.InDelta(t, 3, sumIngestMetric(cluster, "frames_total"), 1)

@@ -8,11 +8,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -167,5 +170,44 @@ func TestAgentWithAFullDiskDeliversExactlyWhatItAcknowledged(t *testing.T) {
 		answer, _ := a.postSpan("shop", 100, 0)
 		require.NotEmpty(t, answer.Header.Get("flowdedup-arrival-ms"), answer.Body)
 		require.ElementsMatch(t, append(expected, "100"), listStoredNames(c))
+	})
+}
+
+func TestLimitOfOneServiceChangesNoOutcomeOfTheRequestsMergedWithIt(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		metrics := prometheus.NewRegistry()
+		a := startSimulatedAgent(t, c, agent.Config{Metrics: metrics})
+		var requests sync.WaitGroup
+		var acknowledged sync.Map
+		for number := range 400 {
+			if number == 200 {
+				requests.Go(func() { limitService(t, c, "flood") })
+			}
+			requests.Go(func() {
+				service := []string{"flood", "shop", "search", "cart", "mail"}[number%5]
+				answer, _ := a.postSpan(service, number, 0)
+				assert.Empty(t, answer.Header.Get("flowdedup-attempts"))
+				if service == "flood" && answer.StatusCode != http.StatusOK {
+					assert.Equal(t, http.StatusServiceUnavailable, answer.StatusCode, answer.Body)
+					return
+				}
+				assert.Equal(t, []any{http.StatusOK, ""}, []any{answer.StatusCode, answer.Body})
+				acknowledged.Store(fmt.Sprint(number), true)
+			})
+			time.Sleep(4 * time.Millisecond)
+		}
+		requests.Wait()
+		var expected []string
+		for name := range acknowledged.Range {
+			expected = append(expected, name.(string))
+		}
+		require.InDelta(t, 370, len(expected), 20)
+		require.ElementsMatch(t, expected, listStoredNames(c))
+		families, err := metrics.Gather()
+		require.NoError(t, err)
+		index := slices.IndexFunc(families, func(family *dto.MetricFamily) bool {
+			return family.GetName() == "flowdedup_agent_merged_requests_total"
+		})
+		require.Greater(t, families[index].GetMetric()[0].GetCounter().GetValue(), 100.0)
 	})
 }

@@ -79,7 +79,7 @@ func (o *options) runBenchmark(ctx context.Context) error {
 	for _, node := range cluster.Nodes {
 		load.Endpoints, checks.APIs = append(load.Endpoints, node.OTLPGRPC), append(checks.APIs, node.API)
 	}
-	fleet := &agentfleet.Fleet{Zones: zones}
+	fleet := &agentfleet.Fleet{IsEnabled: true, Zones: zones}
 	if err := fleet.Configure(load, new(credential.ClientFlags)); err != nil {
 		return err
 	}

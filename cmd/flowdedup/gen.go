@@ -21,8 +21,7 @@ type genCommand struct {
 	Load        loadgen.Config          `embed:"" group:"Load"`
 	Credentials loadgen.CredentialFiles `embed:"" group:"Credentials"`
 
-	Agents     bool     `group:"Load" help:"Give each host its own agent, in this process."`
-	AgentZones []string `group:"Load" placeholder:"ZONE" help:"With --agents: the zones in which the hosts take turns."`
+	Agents agentfleet.Fleet `group:"Load" embed:""`
 
 	Verify bool          `group:"Verification" help:"Check P1 to P5 and the counts. Exit non-zero on a violation."`
 	Checks verify.Config `group:"Verification" embed:""`
@@ -103,11 +102,8 @@ func (c *genCommand) resolveOptions(ctx context.Context) error {
 	if err := c.Credentials.LoadCredentials(&c.Load); err != nil {
 		return err
 	}
-	if c.Agents {
-		fleet := agentfleet.Fleet{Zones: c.AgentZones}
-		if err := fleet.Configure(&c.Load, &c.Credentials.ClientFlags); err != nil {
-			return err
-		}
+	if err := c.Agents.Configure(&c.Load, &c.Credentials.ClientFlags); err != nil {
+		return err
 	}
 	if len(c.Checks.APIs) == 0 {
 		if !c.Verify {

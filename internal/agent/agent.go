@@ -128,7 +128,7 @@ func newAgent(config Config) *agent {
 	})
 	a.pool = upstream.NewPool(upstream.Config{
 		Endpoints: config.Endpoints, Zone: config.Zone, Resolver: config.Host.Resolver, Dial: dialer,
-		Logger: config.Logger, Metrics: config.Metrics,
+		EncodeFrame: a.encodeFrame, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	return a
 }

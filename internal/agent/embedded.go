@@ -30,11 +30,12 @@ func (e Embedded) Export(ctx context.Context, data []byte) (ingest.Acknowledgeme
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.Timeout = time.Until(deadline)
 	}
-	var batch summary.Batch
-	result, err := e.agent.EncodeRequest(data, &batch)
+	batch := batches.Get().(*summary.Batch)
+	result, err := e.agent.EncodeRequest(data, batch)
 	if err != nil {
 		return ingest.Acknowledgement{}, err
 	}
-	request.SetContent(data, result, &batch)
+	request.SetContent(data, result, batch)
+	batches.Put(batch)
 	return e.agent.ForwardRequest(ctx, request)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,6 +13,8 @@ import (
 	"flowdedup/internal/agent/spool"
 	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
+	"flowdedup/internal/otlp/frame"
+	"flowdedup/internal/otlp/summary"
 )
 
 const (
@@ -27,6 +30,9 @@ const (
 	requestSizeFactor  = 3
 	requestOverhead    = 32 << 10
 )
+
+// batches pools *summary.Batch.
+var batches = sync.Pool{New: func() any { return new(summary.Batch) }}
 
 // ForwardRequest implements ingest.Forwarder.
 func (a *agent) ForwardRequest(ctx context.Context, request ingest.ForwardedRequest) (ingest.Acknowledgement, error) {
@@ -48,6 +54,7 @@ func (a *agent) deliverRequest(ctx context.Context, request ingest.ForwardedRequ
 	size = min(size, a.config.RequestMemory/retryMemoryDivisor/2)
 	result := a.pool.Deliver(ctx, upstream.Request{
 		Payload: upstream.Payload{Data: request.Data, Frame: request.Frame}, InvalidSpanCount: request.InvalidSpanCount,
+		Service: request.Service, ServiceCount: request.ServiceCount, SpanCount: request.SpanCount,
 		MayRetry: func() bool {
 			hasMemory = hasMemory || a.retryMemory.Acquire(request.Service, size)
 			return hasMemory && !request.IsAbandoned()
@@ -66,6 +73,17 @@ func (a *agent) getDeliveryDeadline(request ingest.ForwardedRequest) time.Time {
 		remaining = min(remaining, spoolDelay, timeout/2)
 	}
 	return time.Now().Add(remaining)
+}
+
+// encodeFrame implements upstream.Config.EncodeFrame.
+func (a *agent) encodeFrame(request []byte) *frame.Frame {
+	batch := batches.Get().(*summary.Batch)
+	defer batches.Put(batch)
+	result, err := a.EncodeRequest(request, batch)
+	if err != nil || result.MaskedRequest != nil {
+		return nil
+	}
+	return result.Frame
 }
 
 // spoolRequest follows a delivery that has failed with result. The Err of result is nil if there was none.

@@ -56,6 +56,7 @@ type export struct {
 
 	// findLimitedServices sets these. limitReason is empty unless it has rejected spans.
 	isMeasured       bool
+	limitedServices  map[string]bool
 	limitReason      string
 	offeredSpanCount int
 

@@ -28,8 +28,9 @@ type ForwardedRequest struct {
 	Data []byte
 	// Frame, unless nil, is another encoding of Data.
 	Frame *frame.Frame
-	// Service is the service.name of the first span.
-	Service string
+	// Service is the service.name of the first span. There are ServiceCount services with SpanCount valid spans.
+	Service                 string
+	ServiceCount, SpanCount int
 	// InvalidSpanCount is the number of spans in Data that every node rejects.
 	InvalidSpanCount int
 	// StartedAt is when the headers arrived, and Timeout is the client's, or zero if that is unknown.
@@ -45,6 +46,7 @@ func (r *ForwardedRequest) SetContent(request []byte, result frame.Result, batch
 	if result.MaskedRequest != nil {
 		r.Data = result.MaskedRequest
 	}
+	r.ServiceCount, r.SpanCount = len(batch.Services), batch.SpanCount
 	if len(batch.Services) > 0 {
 		r.Service = batch.Services[0].Name
 	}

@@ -105,7 +105,7 @@ func (c *grpcCall) queueResult(result Acknowledgement, err error) {
 	}
 	err = c.convertError(err)
 	c.releaseMemory()
-	metadata := c.addLeaveHeader(result.appendHeaders(c.metadata[:0]))
+	metadata := c.addAgentHeaders(result.appendHeaders(c.metadata[:0]))
 	c.responder.QueueResponse(grpcserver.Response{Metadata: metadata, Message: message}, err)
 }
 

@@ -32,6 +32,7 @@ func (e *export) findLimitedServices(
 	if !rejection.HasOthers {
 		return nil, &requestError{refused, limitError(e.limitReason)}
 	}
+	e.limitedServices = rejection.Services
 	return rejection.Services, nil
 }
 

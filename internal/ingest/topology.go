@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -65,14 +66,23 @@ func (c *topologyCall) buildResponse() (grpcserver.Response, error) {
 	return grpcserver.Response{Message: codec.Encode(topology)}, nil
 }
 
-// addLeaveHeader adds agentapi.LeaveHeader for an agent, which is a client with an arrival deadline.
-func (e *export) addLeaveHeader(fields []hpack.HeaderField) []hpack.HeaderField {
+// addAgentHeaders adds nothing unless the client is an agent, which is one with an arrival deadline.
+func (e *export) addAgentHeaders(fields []hpack.HeaderField) []hpack.HeaderField {
 	directory := e.receiver.config.Directory
-	if e.arrivalDeadline == 0 || directory == nil || directory.GetLeaveRate() == 0 {
+	if e.arrivalDeadline == 0 || directory == nil {
 		return fields
 	}
-	value := strconv.FormatFloat(directory.GetLeaveRate(), 'f', 4, 64)
-	return append(fields, hpack.HeaderField{Name: agentapi.LeaveHeader, Value: value})
+	if leaveRate := directory.GetLeaveRate(); leaveRate > 0 {
+		fields = append(fields, hpack.HeaderField{Name: agentapi.LeaveHeader, Value: strconv.FormatFloat(leaveRate, 'f', 4, 64)})
+	}
+	if count := len(e.limitedServices); count > 0 && count <= agentapi.MaxLimitedServices {
+		var hashes []string
+		for name := range e.limitedServices {
+			hashes = append(hashes, agentapi.HashService(name))
+		}
+		fields = append(fields, hpack.HeaderField{Name: agentapi.LimitedHeader, Value: strings.Join(hashes, " ")})
+	}
+	return fields
 }
 
 // GetTotals returns the counters for agentapi.Directory.Run.

@@ -65,6 +65,8 @@ type Response struct {
 	// Fields has the headers and the trailers.
 	Fields  []hpack.HeaderField
 	Message []byte
+	// IsCompressed is true if Message has the Encoding of the request, which is the only one that a server may assume.
+	IsCompressed bool
 	// IsUnsent is true if the call has failed, and the server cannot have handled its message.
 	IsUnsent bool
 }

@@ -138,10 +138,10 @@ func (r *Response) decodeResult() error {
 		return status.Errorf(fallback, "the response has the HTTP status %.10q and no gRPC status", r.GetField(":status"))
 	case code != uint64(codes.OK):
 		return r.decodeFailure(int32(code))
-	case len(message) < prefixSize || message[0] != 0 || int(binary.BigEndian.Uint32(message[1:])) != len(message)-prefixSize:
-		return status.Error(codes.Internal, "the response is not one uncompressed message")
+	case len(message) < prefixSize || int(binary.BigEndian.Uint32(message[1:])) != len(message)-prefixSize:
+		return status.Error(codes.Internal, "the response is not one message")
 	}
-	r.Message = r.Message[prefixSize:]
+	r.Message, r.IsCompressed = r.Message[prefixSize:], r.Message[0] != 0
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/callstack"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
@@ -34,6 +35,9 @@ type Request struct {
 	Payload
 	// InvalidSpanCount is the number of spans in Data that every node rejects.
 	InvalidSpanCount int
+	// Service is the name of the first of ServiceCount services, which have SpanCount valid spans.
+	Service                 string
+	ServiceCount, SpanCount int
 	// MayRetry, unless nil, is called before and after each wait, and ends the delivery with false. Without it there is
 	// only one round.
 	MayRetry func() bool
@@ -63,9 +67,27 @@ type attempt struct {
 // AttemptCount is the number of attempts that were or may have been saved. If there is one, a failure is Unconfirmed.
 // Err has the status that a node sends for the result's Outcome.
 func (p *Pool) Deliver(ctx context.Context, request Request) Result {
-	p.addRepeatShare()
 	d := &delivery{Request: request, pool: p}
-	for roundCount := 0; ; {
+	if !request.isMergeable() {
+		return d.runRounds(ctx, 0)
+	}
+	process := otlp.HashFirstResource(request.Data)
+	defer p.merger.recordAnswer(process)
+	if !d.runMergedRound(ctx, process) {
+		return d.runRounds(ctx, 0)
+	} else if d.result.Outcome == Acknowledged || !d.waitForRetry(ctx, 0) {
+		return d.getFinalResult()
+	}
+	return d.runRounds(ctx, 1)
+}
+
+// runRounds follows roundCount rounds.
+func (d *delivery) runRounds(ctx context.Context, roundCount int) Result {
+	p := d.pool
+	if roundCount == 0 {
+		p.addRepeatShare()
+	}
+	for {
 		first, changed, err := p.acquireConnection()
 		if err != nil {
 			if roundCount == 0 || d.result.Outcome != Unconfirmed {
@@ -165,6 +187,9 @@ func (d *delivery) isComplete(result Result) bool {
 func (d *delivery) addResult(last attempt, isFirstOfRound bool) {
 	if last.result.Outcome == Acknowledged || last.result.Outcome == Unconfirmed {
 		d.savedCount += max(last.result.AttemptCount, 1)
+	}
+	if last.result.Outcome == Limited || last.result.RejectedSpans > d.InvalidSpanCount {
+		d.pool.merger.recordLimit()
 	}
 	isFinal := d.result.Outcome == Acknowledged || d.result.Outcome == Rejected
 	if isFirstOfRound || !isFinal || d.isComplete(last.result) && !d.isComplete(d.result) {

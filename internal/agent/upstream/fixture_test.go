@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -57,6 +58,7 @@ type fakeCluster struct {
 	// routes maps the reachable addresses to their nodes. A dial of any other address hangs.
 	routes                map[string]*fakeNode
 	dialCount, probeCount int
+	payloads              []string
 }
 
 // newFakeCluster has a node for each of names, in the zone that is the name's first letter.
@@ -76,6 +78,7 @@ func newFakeCluster(t *testing.T, names ...string) *fakeCluster {
 func (c *fakeCluster) startPool(endpoints ...string) *fakeCluster {
 	c.pool = NewPool(Config{
 		Endpoints: endpoints, Zone: "a", Dial: c.dial, Resolver: c, Logger: slog.New(slog.DiscardHandler),
+		EncodeFrame: func([]byte) *frame.Frame { return new(frame.Frame) },
 	})
 	var running sync.WaitGroup
 	running.Go(func() { c.pool.Run(c.t.Context()) })
@@ -178,9 +181,10 @@ func (s *fakeSession) waitForAnswer(ctx context.Context, latency time.Duration) 
 	return broken.Err
 }
 
-func (s *fakeSession) Export(ctx context.Context, _ Payload, arrivalDeadline model.Time) (result Result) {
+func (s *fakeSession) Export(ctx context.Context, payload Payload, arrivalDeadline model.Time) (result Result) {
 	s.withNodes(func(node *fakeNode) {
 		node.exportCount, node.lastDeadline, result = node.exportCount+1, arrivalDeadline, node.results[0]
+		s.payloads = append(s.payloads, string(payload.Data))
 		result.Arrival = getClusterTime()
 		if node.isDraining {
 			result.LeaveRate = 1

@@ -118,7 +118,14 @@ func (s *grpcSession) Export(ctx context.Context, payload Payload, arrivalDeadli
 	if len(payload.Data) > 0 && len(payload.Data) <= maxCompressedRequestSize {
 		request.Encoding, request.Message[0] = "snappy", compressWithSnappy(payload.Data)
 	}
-	return classifyResponse(s.client.Invoke(ctx, request))
+	response, err := s.client.Invoke(ctx, request)
+	if response.IsCompressed { // A proxy can do that.
+		response.Message, err = otlp.DecompressWithAllocator(otlp.Snappy, response.Message, otlp.PoolAllocator{})
+		if err != nil {
+			return Result{Outcome: Unconfirmed, Err: status.Errorf(codes.Internal, "invalid response: %v", err)}
+		}
+	}
+	return classifyResponse(response, err)
 }
 
 // compressWithSnappy returns the framed format.
@@ -159,6 +166,8 @@ func parseAcknowledgement(response grpcclient.Response) (result Result) {
 			result.Arrival = model.Time(arrival)
 		case agentapi.LeaveHeader:
 			result.LeaveRate, _ = strconv.ParseFloat(field.Value, 64)
+		case agentapi.LimitedHeader:
+			result.LimitedServices = strings.Fields(field.Value)
 		case agentapi.AttemptsHeader:
 			result.AttemptCount, _ = strconv.Atoi(field.Value)
 		case agentapi.SpooledHeader:

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/notify"
@@ -48,16 +49,19 @@ type Config struct {
 	Dial      Dialer
 	// Resolver, unless nil, expands the name of an endpoint to its addresses.
 	Resolver host.Resolver
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// EncodeFrame returns the frame of the concatenation of requests that have frames, or nil.
+	EncodeFrame func(request []byte) *frame.Frame
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Pool keeps an agent's connections and sends requests over them. It is safe for concurrent use.
 type Pool struct {
-	config   Config
-	tasks    sync.WaitGroup
-	attempts *prometheus.CounterVec
-	repeats  prometheus.Counter
+	config                  Config
+	tasks                   sync.WaitGroup
+	attempts                *prometheus.CounterVec
+	repeats, mergedRequests prometheus.Counter
+	merger                  merger
 
 	// mutex also guards the mutable fields of every connection.
 	mutex sync.Mutex
@@ -79,8 +83,10 @@ func NewPool(config Config) *Pool {
 	p := &Pool{
 		config: config, failures: map[targetKey]failure{},
 		repeatBudget: initialRepeatBudget, lastError: errors.New("the first connection is being made"),
-		attempts: factory.NewCounterVector("attempts_total", "Requests sent to nodes, by outcome.", "outcome"),
-		repeats:  factory.NewCounter("repeats_total", "Slow requests that were also sent to a second node."),
+		attempts:       factory.NewCounterVector("attempts_total", "Requests sent to nodes, by outcome.", "outcome"),
+		repeats:        factory.NewCounter("repeats_total", "Slow requests that were also sent to a second node."),
+		mergedRequests: factory.NewCounter("merged_requests_total", "Requests that shared a call with others."),
+		merger:         merger{interval: 4 * maxMergeInterval},
 	}
 	factory.AddGaugeVector("connection", "1 for each connection to a node.",
 		[]string{"role", "address", "node", "zone"}, p.visitConnections)

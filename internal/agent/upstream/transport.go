@@ -71,4 +71,6 @@ type Result struct {
 	RetryDelay time.Duration
 	// LeaveRate is the value of agentapi.LeaveHeader.
 	LeaveRate float64
+	// LimitedServices is the value of agentapi.LimitedHeader.
+	LimitedServices []string
 }

@@ -2,8 +2,12 @@
 package agentapi
 
 import (
+	"strconv"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/model"
 )
 
@@ -24,9 +28,20 @@ const (
 	AttemptsHeader = "flowdedup-attempts"
 	// LeaveHeader has the share of its agents that a node asks to leave in each second. It is absent if that is zero.
 	LeaveHeader = "flowdedup-leave-rate"
+	// LimitedHeader has HashService of each service that a partial success has rejected, separated by spaces. It is absent
+	// if there are more than MaxLimitedServices.
+	LimitedHeader = "flowdedup-limited"
 	// SpooledHeader is "true" if an agent has acknowledged the request from its spool.
 	SpooledHeader = "flowdedup-spooled"
 )
+
+// MaxLimitedServices bounds LimitedHeader.
+const MaxLimitedServices = 64
+
+// HashService returns the element of LimitedHeader for a service.name.
+func HashService(name string) string {
+	return strconv.FormatUint(xxh3.HashString(quota.NormalizeName(name)), 16)
+}
 
 // TopologyRequest describes an agent.
 type TopologyRequest struct{ Zone string }

@@ -12,7 +12,7 @@ import (
 const (
 	// A node is slow above slowFactor times the median latency of the nodes, but not below minSlowLatency.
 	slowFactor     = 2
-	minSlowLatency = 25 * time.Millisecond
+	minSlowLatency = 30 * time.Millisecond
 
 	// A node's excess leaves with the time constant leavePeriod. That is about three times the age of the loads on which
 	// it is based, so the nodes do not overshoot.
@@ -23,8 +23,8 @@ const (
 	excessTolerance = 0.1
 	rateTolerance   = 1000
 
-	// While a node is not slow, its Load.Efficiency rises by efficiencyRecovery each second.
-	efficiencyRecovery = 0.01
+	// While a node is not slow, its Load.Efficiency rises by up to efficiencyRecovery each second.
+	efficiencyRecovery = 0.06
 	minEfficiency      = 0.01
 	// drainLeaveRate is the LeaveHeader of a node that is not available.
 	drainLeaveRate = 1
@@ -114,10 +114,11 @@ func (b *balance) getLeaveRate(node report) float64 {
 
 // getNextEfficiency returns the Load.Efficiency of node, which must be in reports, after elapsed.
 func (b *balance) getNextEfficiency(node report, elapsed time.Duration) float64 {
-	if b.getHealth(node) < 1 {
-		return max(node.Load.Efficiency*min(b.getUsage(node), 1), minEfficiency)
+	if health := b.getHealth(node); health < 1 {
+		return max(node.Load.Efficiency*max(min(b.getUsage(node), 1), health), minEfficiency)
 	}
-	return min(node.Load.Efficiency+efficiencyRecovery*elapsed.Seconds(), 1)
+	slack := 1 - float64(node.Load.Latency)/float64(b.slowLatency)
+	return min(node.Load.Efficiency+efficiencyRecovery*slack*elapsed.Seconds(), 1)
 }
 
 // drawNodes returns Topology.Nodes for an agent in zone.

@@ -26,26 +26,29 @@ const (
 	pollInterval      = 10 * time.Millisecond
 )
 
-// Fleet has an agent for each connection index of the generator.
+// Fleet has the agents of a generator. The struct tags define the command-line flags.
 type Fleet struct {
-	// The agents take turns in Zones.
-	Zones  []string
+	IsEnabled    bool     `name:"agents" help:"Give each host an agent, in this process."`
+	Zones        []string `name:"agent-zones" placeholder:"ZONE" help:"Zones in which the agents take turns."`
+	ProcessCount int      `name:"agent-processes" help:"Number of --hosts that share an agent, as processes do. Default: 1."`
+
 	agents []agent.Embedded
 }
 
-// Configure is Fleet.Configure for agents without zones.
-func Configure(load *loadgen.Config, credentials *credential.ClientFlags) error {
-	return new(Fleet).Configure(load, credentials)
-}
-
-// Configure makes load send through agents, which use credentials and load.Endpoints as they are when the load starts.
+// Configure, if IsEnabled, makes load send through agents, which use credentials and load.Endpoints as they
+// are when the load starts.
 func (f *Fleet) Configure(load *loadgen.Config, credentials *credential.ClientFlags) error {
+	if !f.IsEnabled && (len(f.Zones) > 0 || f.ProcessCount != 0) {
+		return errors.New("--agent-zones and --agent-processes require --agents")
+	} else if !f.IsEnabled {
+		return nil
+	}
 	if load.Protocol != loadgen.ProtocolGRPC || load.Compression != "none" {
 		return errors.New("--agents requires --protocol grpc and --compression none")
 	}
 	load.OpenSender = func(ctx context.Context, connectionCount int) (loadgen.Sender, func(), error) {
 		config := agent.Config{Host: host.NewSystemHost(), Endpoints: load.Endpoints, Credentials: *credentials}
-		return f.startAgents(ctx, config, connectionCount)
+		return f.startAgents(ctx, config, (connectionCount-1)/max(f.ProcessCount, 1)+1)
 	}
 	return nil
 }
@@ -90,7 +93,7 @@ func (f *Fleet) ListStatuses() (statuses []upstream.Status) {
 
 // Send implements loadgen.Sender.
 func (f *Fleet) Send(ctx context.Context, connection int, body []byte) loadgen.Response {
-	result, err := f.agents[connection].Export(ctx, body)
+	result, err := f.agents[connection%len(f.agents)].Export(ctx, body)
 	switch status.Code(err) {
 	case codes.OK:
 		return loadgen.Response{
