@@ -32,6 +32,8 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 	bucket, node := sendShopTraffic(cluster), cluster.Nodes[0]
 	sendShopTraffic(cluster) // These spans are late.
 	subset := harness.Span{Trace: harness.NewTraceID(20), Service: "shop", Name: "pay"}
+	rule := runJSONInspection[api.KeepRule](t, cluster, "keep", "add", "all", "--where", "{}")
+	cluster.WaitUntilTime(rule.EffectiveAt.Add(time.Second))
 	cluster.WaitUntilSealed(node.SendSpans(subset))
 	description, err := openapi3.NewLoader().LoadFromData(
 		[]byte(requestAPI(t, node, http.MethodGet, "/api/v1/openapi.yaml", "", nil).body))
@@ -42,7 +44,8 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 	}
 
 	record := runJSONInspection[api.Record](t, cluster, "flows", "--errors", "--bucket", api.FormatTime(bucket.Start))
-	placeholders := strings.NewReplacer("{start}", api.FormatTime(bucket.Start),
+	placeholders := strings.NewReplacer("keep/traces/{trace_id}", "keep/traces/"+subset.Trace.String(),
+		"keep/traces?", "keep/traces?rule=all&include=traces&", "{start}", api.FormatTime(bucket.Start),
 		"{fingerprint}", record.Fingerprint.String(), "{trace_id}", record.TraceID.String())
 	for path, item := range description.Paths.Map() {
 		if item.Get == nil {

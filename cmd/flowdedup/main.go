@@ -32,6 +32,8 @@ type commandLine struct {
 	Flows       flowsCommand       `cmd:"" help:"List and search the flows of a bucket."`
 	Trace       traceCommand       `cmd:"" help:"Print a trace that is stored or recent."`
 	Explain     explainCommand     `cmd:"" help:"Say what has become of a trace ID."`
+	Pin         pinCommand         `cmd:"" help:"Store a recent trace, with its link group and its late spans."`
+	Keep        keepCommand        `cmd:"" help:"Add, list and remove the rules that keep matching traces."`
 	History     historyCommand     `cmd:"" help:"Show a flow's counts and durations in each bucket."`
 	Changes     changesCommand     `cmd:"" help:"List new, vanished and shifted flows."`
 	Diff        diffCommand        `cmd:"" help:"Show how a flow differs from the nearest known flow."`

@@ -43,7 +43,8 @@ func (c *traceCommand) Run(ctx context.Context) error {
 			api.FormatTime(trace.ArrivalsTo))
 		return nil
 	case api.RecoverableTrace:
-		fmt.Fprintln(os.Stderr, "The trace is not stored. It can be read until the lookback ends.")
+		fmt.Fprintln(os.Stderr,
+			"The trace is not stored. It can be read until the lookback ends. `flowdedup pin` stores it.")
 	}
 	c.warnOfLateSpans(ctx, client, trace.WindowStart)
 	return nil
@@ -57,7 +58,7 @@ func (c *traceCommand) printLateSpans(ctx context.Context, client *api.Client) e
 	if err := c.printSpans(late.Data); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "These are the late spans that arrived from %s to %s.\n",
+	fmt.Fprintf(os.Stderr, "These are the late spans that arrived from %s to %s, and those that a pin has kept.\n",
 		api.FormatTime(late.ArrivalsFrom), api.FormatTime(late.ArrivalsTo))
 	return nil
 }

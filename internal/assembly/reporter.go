@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxReportEntries is the number of claims, late counts and matches at which a report takes no more partitions.
+	// maxReportEntries is the number of claims and late counts at which a report takes no more partitions.
 	maxReportEntries = 16384
 	reportTimeout    = 30 * time.Second
 )
@@ -120,7 +120,7 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 	claims := claimSet{claims: make([]model.Claim, 0, capacity), indexes: make(map[model.Fingerprint]int32, capacity)}
 	late := map[summary.ServiceHash]*lateService{}
 	for index, p := range plan.partitions {
-		if len(claims.claims)+len(late)+len(report.Matches) >= maxReportEntries {
+		if len(claims.claims)+len(late) >= maxReportEntries {
 			break
 		}
 		report.Partitions = append(report.Partitions, p.id)
@@ -134,7 +134,11 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		}
 		if int(p.id)%r.settings.ShardCount == int(r.shard) {
 			report.SpanCount += output.spanCount
-			report.Matches = append(report.Matches, output.matches...)
+		}
+		for _, match := range output.matches {
+			if match.Trace.GetKeptShard(r.settings.ShardCount) == r.shard {
+				report.Matches = append(report.Matches, match)
+			}
 		}
 		r.mergeLateServices(late, p.id, output)
 	}

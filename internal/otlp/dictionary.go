@@ -132,9 +132,10 @@ func (d *Dictionary) AddEntry(definition []byte) columns.EntryID {
 	return d.addDefinition(definition, 0)
 }
 
-// HasRules reports whether the entries have the label terms of rules.
+// HasRules reports whether the entries have the label terms and the keep rules of rules.
 func (d *Dictionary) HasRules(rules model.EpochRules) bool {
-	return haveEqualLabels(d.rules.Current, rules.Current) && haveEqualLabels(d.rules.Previous, rules.Previous)
+	return haveEqualLabels(d.rules.Current, rules.Current) && haveEqualLabels(d.rules.Previous, rules.Previous) &&
+		d.rules.KeepVersion == rules.KeepVersion
 }
 
 // EncodeDefinitions returns the payload of a Definitions record, in memory from bufferpool.

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
@@ -43,6 +44,7 @@ type scanState struct {
 	spanParser
 	spanEncoder
 	labelerStorage [2]labeler
+	keep           keepMatcher
 	// serviceName is that of the last parsed resource, and savedResource is nil if that is the current one.
 	serviceName   []byte
 	savedResource *resourceSummary
@@ -63,6 +65,7 @@ type scanState struct {
 type resourceSummary struct {
 	service summary.Service
 	terms   [2]resourceTerms
+	keep    filter.Resource
 }
 
 // Scan validates an ExportTraceServiceRequest and replaces the content of batch with the summaries of its accepted
@@ -165,7 +168,7 @@ func (s *scanState) setRules(rules model.EpochRules) error {
 			s.keyFilter.addKey(tag.key)
 		}
 	}
-	return nil
+	return s.keep.setRules(&rules)
 }
 
 func (s *scanState) scanResourceSpans(data []byte) (err error) {
@@ -202,6 +205,7 @@ func (s *scanState) parseContext(message messageType, fields []byte) error {
 	}
 	if message == resourceSpansMessage {
 		s.setResource(mergeOccurrences(fields, tagContainerHeader))
+		s.keep.setResource(fields)
 	}
 	return nil
 }
@@ -287,7 +291,7 @@ func (s *scanState) setResource(resource []byte) {
 
 // saveResource returns the summary of the last parsed resource, for restoreResource.
 func (s *scanState) saveResource() *resourceSummary {
-	saved := &resourceSummary{service: summary.NewTruncatedService(s.serviceName)}
+	saved := &resourceSummary{service: summary.NewTruncatedService(s.serviceName), keep: s.keep.resource}
 	for index := range s.labelers {
 		saved.terms[index] = s.labelers[index].saveResourceTerms()
 	}
@@ -298,7 +302,7 @@ func (s *scanState) restoreResource(saved *resourceSummary) {
 	for index := range s.labelers {
 		s.labelers[index].resource = &saved.terms[index]
 	}
-	s.savedResource, s.isServiceInBatch = saved, false
+	s.savedResource, s.isServiceInBatch, s.keep.resource = saved, false, saved.keep
 }
 
 func (s *scanState) scanSpan(data []byte) error {
@@ -334,6 +338,7 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	if s.batch.HasIgnoreFlags {
 		span.SetIgnoreFlags(isIgnored, wasIgnored)
 	}
+	s.batch.AddMatches(s.keep.matchSpan(data))
 	for _, target := range s.linkTargets {
 		s.batch.AddLink(traceID, target)
 	}

@@ -51,6 +51,7 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 		result.isComplete = result.isComplete && len(s.labelers[index].tags) <= maxMaskedTags
 		result.terms[index] = s.labelers[index].saveSpanTerms(s.name, s.statusCode)
 	}
+	result.isComplete = result.isComplete && !s.keep.evaluateTemplate(definition).MayMatch()
 	reader := fieldReader{data: example}
 	for part := range definition.IterateParts {
 		for reader.end <= part.Offset {

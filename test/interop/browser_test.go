@@ -68,15 +68,16 @@ func TestWebPage(t *testing.T) {
 		options := harness.Options{Window: time.Second, Bucket: 2 * time.Second, Lookback: 5 * time.Minute}
 		runScript(t, harness.Start(t, options), "late.js")
 	})
-	t.Run("recovery", func(t *testing.T) {
-		t.Parallel()
-		options := harness.Options{Window: 10 * time.Second, Bucket: time.Hour, Lookback: 5 * time.Minute}
-		cluster := harness.Start(t, options)
-		if time.Since(cluster.GetBucketStart(time.Now())) > cluster.Bucket-time.Minute {
-			cluster.WaitForNextBucket()
-		}
-		runScript(t, cluster, "recovery.js")
-	})
+	for name, window := range map[string]time.Duration{"recovery": 10 * time.Second, "keep": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.Start(t, harness.Options{Window: window, Bucket: time.Hour, Lookback: 5 * time.Minute})
+			if time.Since(cluster.GetBucketStart(time.Now())) > cluster.Bucket-time.Minute {
+				cluster.WaitForNextBucket()
+			}
+			runScript(t, cluster, name+".js")
+		})
+	}
 	t.Run("further windows", func(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{}), "windows.js")

@@ -34,3 +34,9 @@ func (c *Client) SetServiceLimit(ctx context.Context, change control.ServiceLimi
 	_, err := c.config.ExecuteOperation(ctx, control.Operation{SetServiceLimit: &change})
 	return err
 }
+
+// ChangeKeepRule adds or removes a keep rule.
+func (c *Client) ChangeKeepRule(ctx context.Context, change control.KeepRuleChange) error {
+	_, err := c.config.ExecuteOperation(ctx, control.Operation{ChangeKeepRule: &change})
+	return err
+}

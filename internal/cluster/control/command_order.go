@@ -24,6 +24,8 @@ func (o *Operation) listSubjects() []string {
 		return []string{IdentitySubject}
 	case o.SetServiceLimit != nil:
 		return []string{"service/" + quota.NormalizeName(o.SetServiceLimit.Service)}
+	case o.ChangeKeepRule != nil:
+		return []string{"keep/" + o.ChangeKeepRule.Name}
 	case o.SetDraining != nil:
 		return ListNodeSubjects(o.SetDraining.Node)
 	case o.RemoveNode != nil:

@@ -256,6 +256,7 @@ func (c *Controller) updateState(current *state.State, now time.Duration) {
 	c.updateRefusal(current, now)
 	c.updateServiceLimits(current)
 	pruneHistory(current)
+	c.updateKeepRules(current)
 	pruneCommandResults(current)
 	c.deleteLeavingMembers(current)
 }

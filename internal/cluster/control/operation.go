@@ -30,6 +30,7 @@ type Operation struct {
 	ChangeIdentity *IdentityChange `cbor:",omitempty"`
 
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
+	ChangeKeepRule  *KeepRuleChange     `cbor:",omitempty"`
 	// AddRefusal is sent only by a build of format version 5.
 	AddRefusal *model.TimeRange `cbor:",omitempty"`
 	AddLoss    *model.TimeRange `cbor:",omitempty"`
@@ -67,6 +68,8 @@ func (o *Operation) applyTo(state *state.State, response *OperationResponse) (er
 		return nil
 	case o.SetServiceLimit != nil:
 		return setServiceLimit(state, o.SetServiceLimit)
+	case o.ChangeKeepRule != nil:
+		return changeKeepRule(state, o.ChangeKeepRule)
 	case o.ChangeIdentity != nil:
 		response.Rules, err = changeIdentity(state, o.ChangeIdentity)
 		return err

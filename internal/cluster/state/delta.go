@@ -35,6 +35,7 @@ type Delta struct {
 	Shards         map[int]Group              `cbor:",omitempty"`
 	ServiceLimits  map[string]*quota.Limit    `cbor:",omitempty"`
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
+	KeepRules      *model.KeepRules           `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
 	Rejections     *Rejections                `cbor:",omitempty"`
 	Expiry         *Expiry                    `cbor:",omitempty"`
@@ -109,6 +110,7 @@ func NewDelta(base, next *State) *Delta {
 		Shards:         diffSlices(base.Shards, next.Shards),
 		ServiceLimits:  DiffMaps(base.ServiceLimits, next.ServiceLimits),
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
+		KeepRules:      diffPointers(base.KeepRules, next.KeepRules),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 		Rejections:     diffValues(base.Rejections, next.Rejections),
 		Expiry:         diffValues(base.Expiry, next.Expiry),
@@ -136,7 +138,7 @@ func (d *Delta) omitKnownExtents(base *State) {
 // IsRoutine reports whether d changes nothing in base on which a node must act promptly.
 func (d *Delta) IsRoutine(base *State) bool {
 	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
-		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 &&
+		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 && d.KeepRules == nil &&
 		len(d.Members)+len(d.Streams)+len(d.StreamUpdates)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
 }
 
@@ -190,6 +192,7 @@ func (d *Delta) applyTo(state *State) {
 		state.Expiry = *d.Expiry
 	}
 	state.ServiceHistory = cmp.Or(d.ServiceHistory, state.ServiceHistory)
+	state.KeepRules = cmp.Or(d.KeepRules, state.KeepRules)
 	state.Refusals = d.Refusals.applyTo(state.Refusals)
 	state.Rejections = *cmp.Or(d.Rejections, &state.Rejections)
 }

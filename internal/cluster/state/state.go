@@ -37,6 +37,8 @@ type State struct {
 	Settings     model.Settings
 	Limits       model.Limits
 	Identity     model.IdentityHistory
+	// KeepRules is nil until a rule is added.
+	KeepRules *model.KeepRules
 	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it
 	// places its shards.
 	ExpectedNodeCount int
@@ -193,10 +195,14 @@ func (m *Member) GetPeer() transport.Peer {
 	return transport.Peer{Node: m.Process.Node, Address: m.Address}
 }
 
-// GetEpochRules returns the identity rules for the spans that arrive in epoch.
+// GetEpochRules returns the identity rules and the keep rules for the spans that arrive in epoch.
 func (s *State) GetEpochRules(epoch model.Epoch) model.EpochRules {
 	rules := s.Identity.GetEpochRules(s.Settings, epoch)
 	rules.IsVersion5 = !s.AllowsFormat(model.FormatVersion6) || s.Settings.GetEpochStart(epoch) < s.Version6From
+	if s.KeepRules != nil {
+		rules.KeepRules, rules.Start = s.KeepRules, s.Settings.GetEpochStart(epoch)
+		rules.KeepVersion = s.KeepRules.GetVersion(rules.Start)
+	}
 	return rules
 }
 

@@ -1,14 +1,16 @@
-package filter
+package filter_test
 
 import (
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp/filter"
 )
 
-func parseValid(t require.TestingT, text string) *Filter {
-	parsed, err := Parse(text)
+func parseValid(t require.TestingT, text string) *filter.Filter {
+	parsed, err := filter.Parse(text)
 	require.NoError(t, err, text)
 	return parsed
 }
@@ -62,22 +64,24 @@ var invalidFilters = map[string]string{
 
 func TestErrorNamesConstruct(t *testing.T) {
 	for text, expected := range invalidFilters {
-		_, err := Parse(text)
+		_, err := filter.Parse(text)
 		require.ErrorContains(t, err, expected, text)
 	}
 }
 
 func TestMayMatchAsksForEqualities(t *testing.T) {
 	parsed := parseValid(t, `{ resource.a = "x" && (span.b = 2.0 || .c = 2.5 || event.d = true) && duration > 1s }`)
-	mayMatch := func(present ...Equality) bool {
-		return parsed.MayMatch(func(asked Equality) bool {
+	mayMatch := func(present ...filter.Equality) bool {
+		return parsed.MayMatch(func(asked filter.Equality) bool {
 			return len(present) > 0 && asked == present[0] || len(present) > 1 && asked == present[1]
 		})
 	}
-	service := Equality{ResourceAttribute, "a", "x"}
+	service := filter.Equality{Field: filter.ResourceAttribute, Key: "a", Value: "x"}
 	require.False(t, mayMatch(service))
-	for _, alternative := range []Equality{
-		{SpanAttribute, "b", int64(2)}, {UnscopedAttribute, "c", 2.5}, {EventAttribute, "d", true},
+	for _, alternative := range []filter.Equality{
+		{Field: filter.SpanAttribute, Key: "b", Value: int64(2)},
+		{Field: filter.UnscopedAttribute, Key: "c", Value: 2.5},
+		{Field: filter.EventAttribute, Key: "d", Value: true},
 	} {
 		require.False(t, mayMatch(alternative))
 		require.True(t, mayMatch(service, alternative))
@@ -100,14 +104,14 @@ func FuzzParseAndMatch(f *testing.F) {
 		f.Add(text, encodeExample())
 	}
 	f.Fuzz(func(t *testing.T, text string, data []byte) {
-		parsed, err := Parse(text)
+		parsed, err := filter.Parse(text)
 		if err != nil {
-			var syntaxError *SyntaxError
+			var syntaxError *filter.SyntaxError
 			require.ErrorAs(t, err, &syntaxError)
 			require.LessOrEqual(t, syntaxError.Column, len(text)+1)
 			require.NotContains(t, err.Error(), "\x1b")
 			return
 		}
-		require.Contains(t, []Mask{0, 0b101}, NewSet(parsed, nil, parsed).MatchTraces(data))
+		require.Contains(t, []filter.Mask{0, 0b101}, filter.NewSet(parsed, nil, parsed).MatchTraces(data))
 	})
 }

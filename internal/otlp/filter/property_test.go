@@ -1,4 +1,4 @@
-package filter
+package filter_test
 
 import (
 	"cmp"
@@ -17,6 +17,7 @@ import (
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
+	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/otlptest"
 )
 
@@ -179,14 +180,14 @@ func (g generator) drawExpression(depth int) (string, predicate) {
 	}
 }
 
-func (g generator) drawSet(t *testing.T) (set *Set, texts []string, predicates []predicate) {
-	var filters []*Filter
-	for range 1 + g.IntN(MaxSetSize) {
+func (g generator) drawSet(t *testing.T) (set *filter.Set, texts []string, predicates []predicate) {
+	var filters []*filter.Filter
+	for range 1 + g.IntN(filter.MaxSetSize) {
 		text, reference := g.drawExpression(3)
 		filters = append(filters, parseValid(t, "{"+text+"}"))
 		texts, predicates = append(texts, text), append(predicates, reference)
 	}
-	return NewSet(filters...), texts, predicates
+	return filter.NewSet(filters...), texts, predicates
 }
 
 func encodeMessage(t *testing.T, message proto.Message) []byte {
@@ -226,10 +227,10 @@ func TestSetAgreesWithReferenceOnAnyEncoding(t *testing.T) {
 }
 
 // drawField returns a field of a span, and a field of another span that differs from it as variability says.
-func (g generator) drawField(t *testing.T, variability Variability) (example, actual []byte) {
+func (g generator) drawField(t *testing.T, variability filter.Variability) (example, actual []byte) {
 	kind, key := g.IntN(5), drawElement(g, "k", "l")
 	draw := func() []byte {
-		if variability == VariableContent {
+		if variability == filter.VariableContent {
 			key = drawElement(g, "k", "l")
 		}
 		return [...][]byte{
@@ -240,7 +241,7 @@ func (g generator) drawField(t *testing.T, variability Variability) (example, ac
 		}[kind]
 	}
 	example = draw()
-	if variability == Constant {
+	if variability == filter.Constant {
 		return example, example
 	}
 	return example, draw()
@@ -253,14 +254,14 @@ func TestTemplateAgreesWithMatchSpan(t *testing.T) {
 		duration := time.Duration(g.IntN(5) - 1)
 		span := slices.Concat(otlptest.EncodeFixed64(7, 10), otlptest.EncodeFixed64(8, uint64(10+duration)))
 		example := slices.Concat(otlptest.EncodeFixed64(7, 0), otlptest.EncodeFixed64(8, 0))
-		variabilities := map[int]Variability{}
+		variabilities := map[int]filter.Variability{}
 		for range g.IntN(9) {
-			variability := drawElement(g, Constant, Constant, VariableValue, VariableContent)
+			variability := drawElement(g, filter.Constant, filter.Constant, filter.VariableValue, filter.VariableContent)
 			exampleField, field := g.drawField(t, variability)
 			example, span = append(example, exampleField...), append(span, field...)
 			variabilities[len(example)] = variability
 		}
-		template := set.EvaluateTemplate(example, func(end int) Variability { return variabilities[end] })
+		template := set.EvaluateTemplate(example, func(end int) filter.Variability { return variabilities[end] })
 		resource := set.EvaluateResource(
 			otlptest.EncodeField(1, encodeMessage(t, &resourcepb.Resource{Attributes: g.drawAttributes()})))
 		expected, matched := set.MatchSpan(&resource, span), set.FindCandidates(&template, &resource, duration)

@@ -1,4 +1,4 @@
-package filter
+package filter_test
 
 import (
 	"math"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/otlp/filter"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // The encoders are most of this file.
 )
 
@@ -56,7 +57,7 @@ var exampleResults = map[string]bool{
 
 func TestFilterMatchesExample(t *testing.T) {
 	for text, expected := range exampleResults {
-		set := NewSet(parseValid(t, text))
+		set := filter.NewSet(parseValid(t, text))
 		require.Equal(t, expected, set.MatchTraces(encodeExample()) == 1, text)
 		require.Equal(t, expected, set.MatchTraces(RemarshalWithPdata(t, encodeExample())) == 1, text)
 	}

@@ -105,6 +105,9 @@ func (s *Set) FindCandidates(template *Template, resource *Resource, duration ti
 	return template.candidates[1] & resource.candidates[1]
 }
 
+// MayMatch is false if no span of the template matches a filter.
+func (t Template) MayMatch() bool { return t.details != nil }
+
 // NeedsSpan reports whether MatchCandidates reads the span for a result of FindCandidates other than zero.
 func (t *Template) NeedsSpan(filters Mask) bool { return t.details.variableFilters&filters != 0 }
 

@@ -53,6 +53,10 @@ type EpochRules struct {
 	Previous *IdentityRules
 	// IsVersion5 selects the summaries of format version 5.
 	IsVersion5 bool
+	// KeepVersion is KeepRules.GetVersion at Start, the start of the epoch.
+	KeepRules   *KeepRules
+	KeepVersion uint64
+	Start       Time
 }
 
 // GetDefaultTagKeys returns the tag_keys setting of a new cluster.
@@ -152,7 +156,7 @@ func (r EpochRules) HasIgnoreFlags() bool {
 
 // GetVersion returns a number that is equal for equal rules of one cluster.
 func (r EpochRules) GetVersion() uint64 {
-	version := uint64(r.Current.From) << 1
+	version := uint64(r.Current.From)<<1 ^ r.KeepVersion>>2<<1
 	if r.Previous != nil {
 		version |= 1
 	}

@@ -25,8 +25,8 @@ type Report struct {
 	// SpanCount counts the spans that arrived in Range, with late spans and copies, in those of Partitions whose index
 	// modulo the shard count is this shard.
 	SpanCount uint64
-	// Matches covers the traces whose windows opened in Range, in the same partitions as SpanCount. Those of one
-	// partition are in the order of their starts.
+	// Matches covers the traces whose windows opened in Range and whose TraceKey.GetKeptShard is this shard. Those of
+	// one partition are in the order of their starts.
 	Matches []Match
 }
 

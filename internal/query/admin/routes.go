@@ -1,4 +1,4 @@
-// Package admin serves the routes that show and change the cluster: its status, settings, nodes and service limits.
+// Package admin serves the routes that show and change the cluster: its status, settings, nodes, limits and keep rules.
 //
 // A command is validated here and committed by package metadata, and fails with 409 if its base version is outdated.
 // The status asks the metadata leader, or without one pings the members itself. The diagnosis files turn the result
@@ -31,6 +31,7 @@ type Commands interface {
 	SetLimits(ctx context.Context, limits model.Limits) error
 	ChangeIdentity(ctx context.Context, change control.IdentityChange) (*model.IdentityRules, error)
 	SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error
+	ChangeKeepRule(ctx context.Context, change control.KeepRuleChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
@@ -75,7 +76,10 @@ func RegisterRoutes(handler *query.Handler, config Config) {
 	handler.HandleRoute("POST /api/v1/cluster", s.createCluster)
 	handler.HandleRoute("POST /api/v1/nodes/{action}", adaptCommand(s.changeNodes))
 	handler.HandleRoute("POST /api/v1/services/limit", adaptCommand(s.changeServiceLimit))
+	handler.HandleRoute("POST /api/v1/keep/rules", adaptCommand(s.addKeepRule))
+	handler.HandleRoute("DELETE /api/v1/keep/rules/{name}", adaptCommand(s.removeKeepRule))
 	router := query.ReadRouter[reader]{Handler: handler, NewReader: newReader}
 	router.HandleJSON("GET /api/v1/config", (*reader).getConfig)
 	router.HandleJSON("GET /api/v1/services", (*reader).getServices)
+	router.HandleJSON("GET /api/v1/keep/rules", (*reader).getKeepRules)
 }

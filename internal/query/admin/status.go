@@ -65,6 +65,7 @@ func (s *server) serveStatus(request *http.Request, output *query.ResponseStream
 	diagnoseBlockedGroups(status, s.config.Commands.ListBlockedGroups(request.Context(), cluster.LeaderlessGroups))
 	diagnoseExport(status, cluster, state)
 	diagnoseServices(status, state)
+	diagnoseKeepRules(status, state)
 	return output.AppendJSON(status)
 }
 

@@ -291,7 +291,7 @@ func (c *Client) buildRequest(
 		return nil, err
 	}
 	request.URL.RawQuery = parameters.Encode()
-	if len(body) > 0 {
+	if len(body) > 0 || method == http.MethodDelete {
 		request.Header.Set(BaseVersionHeader, "0")
 		request.Header.Set("Content-Type", "application/json")
 	}

@@ -143,6 +143,7 @@ const (
 	TraceOpen           TraceStatus = "open"
 	TracePending        TraceStatus = "pending" // closed, and waiting for its flow's representative or for a link
 	TraceRepresentative TraceStatus = "representative"
+	TraceKept           TraceStatus = "kept" // by a pin or a keep rule
 	TraceLinked         TraceStatus = "linked"
 	TraceRepeat         TraceStatus = "repeat"
 )

@@ -193,14 +193,14 @@ paths:
   /api/v1/traces/{trace_id}/late:
     get:
       operationId: getLateSpans
-      summary: Get the recoverable late spans of a trace ID.
+      summary: Get the recoverable and the pinned late spans of a trace ID.
       parameters:
         - $ref: "#/components/parameters/trace_id"
         - {name: from, in: query, description: The earliest arrival., schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: The end of the arrivals., schema: {$ref: "#/components/schemas/Time"}}
       responses:
         "200":
-          description: Each late span that arrived in the half-open range of the headers, once. There may be none.
+          description: Each late span that arrived in the half-open range of the headers, and each pinned one, once.
           headers:
             Flowdedup-Arrivals-From: {required: true, schema: {$ref: "#/components/schemas/Time"}}
             Flowdedup-Arrivals-To: {required: true, schema: {$ref: "#/components/schemas/Time"}}
@@ -215,6 +215,79 @@ paths:
         "200":
           description: The outcome of each window. An ID without one has status unknown.
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/traces/{trace_id}/pin:
+    post:
+      operationId: pinTrace
+      summary: Keep a recoverable trace with its link group, and apart from it its late spans so far.
+      parameters:
+        - $ref: "#/components/parameters/trace_id"
+        - {name: window_start, in: query, schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200":
+          description: The pin is durable. A trace that is not stored yet is stored without a further request.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Pin"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keep/rules:
+    get:
+      operationId: listKeepRules
+      summary: List the keep rules and count their matches.
+      responses:
+        "200":
+          description: The rules, in the order of their creation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeepRuleList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addKeepRule
+      summary: Keep the traces with a span that matches a filter.
+      parameters: [$ref: "#/components/parameters/base_version"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/KeepRuleRequest"}}}
+      responses:
+        "200":
+          description: The new rule.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeepRule"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keep/rules/{name}:
+    delete:
+      operationId: removeKeepRule
+      summary: Remove a keep rule. Its traces stay.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/base_version"
+      responses:
+        "200":
+          description: The rule, with its end.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeepRule"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keep/traces:
+    get:
+      operationId: listKeptTraces
+      summary: List the traces of a keep rule, or the pinned ones.
+      parameters:
+        - {name: rule, in: query, description: Without it the pins are listed., schema: {type: string}}
+        - {name: from, in: query, description: The earliest window start., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: The end of the window starts., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: after, in: query, description: The next of the previous page., schema: {type: string}}
+        - {name: include, in: query, description: Adds the lists of each group., schema: {type: string, enum: [members, traces]}}
+      responses:
+        "200":
+          description: One page, the newest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeptTraceList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keep/traces/{trace_id}:
+    get:
+      operationId: getKeptTrace
+      summary: Get a kept trace, or one whose group has this trace, with the members of that group.
+      parameters:
+        - $ref: "#/components/parameters/trace_id"
+        - {name: window_start, in: query, schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200":
+          description: The kept trace.
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeptTrace"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/late:
     get:
@@ -657,7 +730,7 @@ components:
       required: [trace_id, status, summary, windows]
       properties:
         trace_id: {$ref: "#/components/schemas/ID"}
-        status: {type: string, enum: [unknown, open, pending, representative, linked, repeat]}
+        status: {type: string, enum: [unknown, open, pending, representative, kept, linked, repeat]}
         summary: {type: string}
         windows: {type: array, items: {$ref: "#/components/schemas/TraceWindow"}}
     TraceWindow:
@@ -666,13 +739,79 @@ components:
       properties:
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
-        status: {type: string, enum: [unknown, open, pending, representative, linked, repeat]}
+        status: {type: string, enum: [unknown, open, pending, representative, kept, linked, repeat]}
         summary: {type: string}
         fingerprint: {$ref: "#/components/schemas/ID"}
         bucket_sealed: {type: boolean, description: The counts of the window's bucket are final.}
         has_late_spans: {type: boolean}
         may_have_more_records: {type: boolean, description: records is at its limit of 20.}
         records: {type: array, items: {$ref: "#/components/schemas/Flow"}}
+    Pin:
+      type: object
+      required: [trace_id, window_start, state, late_span_count]
+      properties:
+        trace_id: {$ref: "#/components/schemas/ID"}
+        window_start: {$ref: "#/components/schemas/Time"}
+        state: {type: string, enum: [open, recoverable, stored]}
+        late_span_count: {type: integer}
+    KeepRuleRequest:
+      type: object
+      required: [name, where]
+      properties:
+        name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+        where: {type: string, example: "{ status = error }"}
+        for: {$ref: "#/components/schemas/Duration"}
+        max_per_second: {type: integer, minimum: 1, maximum: 1000000, default: 100}
+    KeepRule:
+      type: object
+      required: [name, where, max_per_second, effective_at]
+      properties:
+        name: {type: string}
+        where: {type: string}
+        max_per_second: {type: integer}
+        effective_at: {$ref: "#/components/schemas/Time"}
+        ends_at: {$ref: "#/components/schemas/Time"}
+    CountedKeepRule:
+      type: object
+      allOf: [{$ref: "#/components/schemas/KeepRule"}]
+      required: [matched, kept, over_limit]
+      properties:
+        matched: {type: integer, format: int64, description: Traces whose windows have closed. It is kept plus over_limit.}
+        kept: {type: integer, format: int64}
+        over_limit: {type: integer, format: int64}
+    KeepRuleList:
+      type: object
+      required: [rules, paused]
+      properties:
+        rules: {type: array, items: {$ref: "#/components/schemas/CountedKeepRule"}}
+        paused: {type: boolean, description: A store is so full that every match counts as over the limit.}
+    KeptTraceList:
+      type: object
+      required: [traces, next]
+      properties:
+        traces: {type: array, items: {$ref: "#/components/schemas/KeptTrace"}}
+        next: {type: string, description: Empty on the last page.}
+    KeptTrace:
+      type: object
+      required: [trace_id, window_start, group]
+      properties:
+        trace_id: {$ref: "#/components/schemas/ID"}
+        window_start: {$ref: "#/components/schemas/Time"}
+        group: {$ref: "#/components/schemas/KeptGroup"}
+    KeptGroup:
+      type: object
+      nullable: true
+      description: Null until the trace is stored, and for a pinned trace that only the record of a flow stores.
+      required: [stored_at, span_count, member_count, truncated]
+      properties:
+        stored_at: {$ref: "#/components/schemas/Time"}
+        span_count: {type: integer}
+        member_count: {type: integer}
+        truncated: {type: boolean}
+        trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        unresolved_links: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        traces: {$ref: "#/components/schemas/TracesData"}
+        further_windows: {type: array, items: {$ref: "#/components/schemas/FurtherWindow"}}
     Stats:
       type: object
       required: [spans_accepted, spans_late, spans_late_with_error, requests_refused, traces_decided,

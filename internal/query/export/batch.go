@@ -11,6 +11,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
+	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/store/registry"
 )
@@ -56,6 +57,7 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 		keys[index] = trace.Member.Trace
 	}
 	var parts []tracePart
+	settings := w.config.Metadata.GetState().Settings
 	size, isSmall, isComplete := 0, traces[0].isLikelyToHang(), false
 	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored otlp.StoredTrace) error {
 		trace, partCount := traces[0], 0
@@ -74,7 +76,7 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 				}
 				parts, size = nil, 0
 			}
-			parts = append(parts, tracePart{trace, partCount - 1, annotatePart(data, &trace.Addition)})
+			parts = append(parts, tracePart{trace, partCount - 1, annotatePart(data, &trace.Addition, settings)})
 			size += len(data)
 			return nil
 		})
@@ -121,17 +123,15 @@ func visitRequestParts(trace otlp.StoredTrace, visit func([]byte) error) error {
 }
 
 // annotatePart adds the flowdedup attributes to every resource of part.
-func annotatePart(part []byte, addition *registry.Addition) []byte {
+func annotatePart(part []byte, addition *registry.Addition, settings model.Settings) []byte {
 	role := "linked"
 	if addition.IsRepresentative {
 		role = "representative"
+	} else if addition.IsKept {
+		role = "kept"
 	}
-	return otlp.SetResourceAttributes(part, []otlp.Tag{
-		{Key: api.FingerprintKey, Value: addition.Member.Record.Fingerprint.String()},
-		{Key: api.BucketKey, Value: addition.Member.Record.Bucket.String()},
-		{Key: roleKey, Value: role},
-		{Key: api.WindowStartKey, Value: addition.Member.Trace.Start.String()},
-	})
+	return otlp.SetResourceAttributes(part, append(query.ListRecordTags(addition.Member.Record, settings),
+		otlp.Tag{Key: roleKey, Value: role}, otlp.Tag{Key: api.WindowStartKey, Value: addition.Member.Trace.Start.String()}))
 }
 
 // sendQueued sends a batch of the traces that are not deferred.

@@ -241,7 +241,7 @@ func (f *fixture) Dial(ctx context.Context, _ string) (net.Conn, error) {
 func (f *fixture) GetTime() model.Time { return model.Time(time.Now().UnixMilli()) }
 
 func (f *fixture) GetState() *state.State {
-	state := &state.State{FormatVersion: model.LatestFormatVersion}
+	state := &state.State{FormatVersion: model.LatestFormatVersion, Settings: model.Settings{Bucket: time.Millisecond}}
 	if !f.isCursorHeld.Load() {
 		state.Cursor = f.GetTime()
 	}

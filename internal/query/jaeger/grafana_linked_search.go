@@ -14,9 +14,9 @@ import (
 // additionBatchSize is the number of sequences that a search reads from a shard at a time.
 const additionBatchSize = 2048
 
-// linkedSearch is the part of a traceSearch that covers linked traces. Those have no shape, and their group can be in
-// any retained bucket. So it follows each shard's additions back to the start of the range, before which no trace of
-// the range can have been stored.
+// linkedSearch is the part of a traceSearch that covers linked and kept traces. Those have no shape, and their group
+// can be in any retained bucket. So it follows each shard's additions back to the start of the range, before which no
+// trace of the range can have been stored.
 type linkedSearch struct {
 	*traceSearch
 	retainedFrom model.Time
@@ -26,7 +26,7 @@ type linkedSearch struct {
 // searchLinkedTraces writes the matching linked traces, and returns errScanDone at the limit.
 func (s *traceSearch) searchLinkedTraces(ctx context.Context) error {
 	summary, err := s.ReadSummary(ctx, model.TimeRange{})
-	if err != nil || summary.Totals.LinkedCount == 0 {
+	if err != nil || summary.Totals.LinkedCount+summary.Totals.KeptCount == 0 {
 		return err
 	}
 	search := &linkedSearch{traceSearch: s, retainedFrom: summary.ExpiredBefore}

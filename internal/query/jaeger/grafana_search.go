@@ -285,7 +285,8 @@ func (s *traceSearch) listMatches(ctx context.Context, keys []registry.RecordKey
 // matchTrace reports whether one span of trace, the spans of member, satisfies the whole search. It is safe for
 // concurrent use.
 func (s *traceSearch) matchTrace(ctx context.Context, member registry.Member, trace otlp.StoredTrace) (bool, error) {
-	matcher := &Matcher{Query: s.spans, ProcessTags: listRecordTags(member.Record), Service: s.labels.Service}
+	tags := query.ListRecordTags(member.Record, s.State.Settings)
+	matcher := &Matcher{Query: s.spans, ProcessTags: tags, Service: s.labels.Service}
 	if s.spans.NeedsRewriter() {
 		account, reservedSize := readbudget.GetAccount(ctx), int64(0)
 		defer func() { account.Release(reservedSize) }()

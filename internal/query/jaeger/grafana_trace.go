@@ -10,7 +10,6 @@ import (
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/records"
-	"flowdedup/internal/store/registry"
 )
 
 func (r *reader) streamJaegerTrace(ctx context.Context, output *query.ResponseStream) error {
@@ -53,7 +52,7 @@ func (r *reader) writeJaegerTrace(ctx context.Context, output *query.ResponseStr
 	output.AppendText(`{"traceID":"` + trace.Member.Trace.ID.String() + `","spans":[`)
 	var writeError error
 	encoder := Encoder{
-		Rewriter: rewriter, ProcessTags: listProcessTags(trace), Flush: output.NewFlusher(&writeError),
+		Rewriter: rewriter, ProcessTags: r.listProcessTags(trace), Flush: output.NewFlusher(&writeError),
 	}
 	writeParts := func(appendPart func(output, part []byte) []byte) error {
 		return trace.Spans.VisitParts(records.MaxPartSize, func(part []byte) error {
@@ -70,19 +69,12 @@ func (r *reader) writeJaegerTrace(ctx context.Context, output *query.ResponseStr
 }
 
 // listProcessTags returns the tags of the record of trace, if it has one, and its state unless it is stored.
-func listProcessTags(trace *records.Trace) (tags []otlp.Tag) {
+func (r *reader) listProcessTags(trace *records.Trace) (tags []otlp.Tag) {
 	if trace.State != api.OpenTrace {
-		tags = listRecordTags(trace.Member.Record)
+		tags = query.ListRecordTags(trace.Member.Record, r.State.Settings)
 	}
 	if trace.State != api.StoredTrace {
 		tags = append(tags, otlp.Tag{Key: api.TraceStateKey, Value: string(trace.State)})
 	}
 	return tags
-}
-
-// listRecordTags returns the process tags by which a user finds record.
-func listRecordTags(record registry.RecordKey) []otlp.Tag {
-	return []otlp.Tag{
-		{Key: api.FingerprintKey, Value: record.Fingerprint.String()}, {Key: api.BucketKey, Value: record.Bucket.String()},
-	}
 }

@@ -24,6 +24,8 @@ type windowEvidence struct {
 	assembled assembly.WindowState
 	// groups lists the records that store the trace, its own first.
 	groups []registry.RecordKey
+	// kept has its memberships in kept records, which groups omits.
+	kept []registry.Membership
 	// isWaiting is true until the links of its time have been followed, and while a provisional group keeps the trace.
 	isWaiting bool
 }
@@ -120,10 +122,13 @@ func (r *Reader) collectEvidence(
 		if membership.IsRepresentative {
 			position = 0
 		}
-		if membership.Member.Record.IsProvisional() {
+		switch record := membership.Member.Record; {
+		case record.IsProvisional():
 			evidence.isWaiting = true
-		} else {
-			evidence.groups = slices.Insert(evidence.groups, position, membership.Member.Record)
+		case record.IsKept(r.State.Settings):
+			evidence.kept = append(evidence.kept, membership)
+		default:
+			evidence.groups = slices.Insert(evidence.groups, position, record)
 		}
 		windows[membership.Member.Trace.Start] = evidence
 	}
@@ -141,16 +146,18 @@ func (r *Reader) explainWindow(
 		MayHaveMoreRecords: len(evidence.groups) >= maxExplainedRecordCount,
 	}
 	keys := query.TakePrefix(evidence.groups, maxExplainedRecordCount)
-	// The mark is stored before assembly forgets the trace. A group that the trace joined later may lack it.
-	for index := 0; index < len(keys) && !window.HasLateSpans && evidence.assembled.Start == 0; index++ {
+	if !window.HasLateSpans && evidence.assembled.Start == 0 {
 		var err error
-		member := registry.Member{Record: keys[index], Trace: trace}
-		window.HasLateSpans, err = r.Registry.HasLateMark(ctx, member)
+		window.HasLateSpans, err = r.findLateMark(ctx, trace, evidence)
 		if err != nil {
 			return window, err
 		}
 	}
-	if len(keys) == 0 && !evidence.assembled.IsOpen && !evidence.isWaiting {
+	kept, err := r.findKeptRecord(ctx, evidence.kept, registry.WithoutCounts)
+	if err != nil {
+		return window, err
+	}
+	if len(keys) == 0 && kept == nil && !evidence.assembled.IsOpen && !evidence.isWaiting {
 		own := []registry.RecordKey{{Bucket: settings.GetBucket(trace.Start).From, Fingerprint: window.Fingerprint}}
 		if records, err := r.Registry.GetRecords(ctx, own, registry.HeaderOnly); err != nil {
 			return window, err
@@ -158,22 +165,48 @@ func (r *Reader) explainWindow(
 			keys = own
 		}
 	}
-	records, err := r.DescribeKeys(ctx, keys)
-	window.Records = records
-	switch {
+	window.Records, err = r.DescribeKeys(ctx, keys)
+	describeOutcome(&window, trace, evidence, kept)
+	return window, err
+}
+
+// findLateMark reports whether a record of the trace has its late mark, which is stored before assembly forgets the
+// trace. A group that the trace joined later may lack it.
+func (r *Reader) findLateMark(ctx context.Context, trace model.TraceKey, evidence windowEvidence) (bool, error) {
+	keys := slices.Clip(query.TakePrefix(evidence.groups, maxExplainedRecordCount))
+	for _, membership := range query.TakePrefix(evidence.kept, maxExplainedRecordCount) {
+		keys = append(keys, membership.Member.Record)
+	}
+	for _, key := range keys {
+		hasMark, err := r.Registry.HasLateMark(ctx, registry.Member{Record: key, Trace: trace})
+		if hasMark || err != nil {
+			return hasMark, err
+		}
+	}
+	return false, nil
+}
+
+// describeOutcome sets the status and the summary of window, which has its records. kept may be nil.
+func describeOutcome(window *api.TraceWindow, trace model.TraceKey, evidence windowEvidence, kept *registry.Record) {
+	switch records := window.Records; {
+	case len(records) > 0 && records[0].TraceID == trace.ID && records[0].WindowStart.Equal(window.WindowStart):
+		window.Status, window.Fingerprint = api.TraceRepresentative, records[0].Fingerprint
+		window.Summary = fmt.Sprintf("The trace is stored as the representative of flow %s in bucket %s.",
+			window.Fingerprint, api.FormatTime(records[0].Bucket))
+	case kept != nil && kept.Representative == trace:
+		window.Status, window.Summary = api.TraceKept, "The trace is stored, because a pin or a keep rule has kept it."
+	case len(records) == 0 && kept != nil:
+		window.Status = api.TraceLinked
+		window.Summary = fmt.Sprintf("The trace is stored as a linked trace of the kept trace %s.", kept.Representative.ID)
 	case len(records) == 0 && evidence.assembled.IsOpen:
 		window.Status = api.TraceOpen
-		window.Summary = fmt.Sprintf("The trace is open until %s.", trace.Start.Add(settings.Window))
+		window.Summary = fmt.Sprintf("The trace is open until %s.", api.FormatTime(window.WindowEnd))
 	case len(records) == 0 && evidence.isWaiting:
 		window.Status = api.TracePending
 		window.Summary = "The trace is closed. Its flow or its links are not decided yet."
 	case len(records) == 0:
 		window.Status = api.TracePending
 		window.Summary = fmt.Sprintf("The trace is closed. Its flow %s has no stored representative yet.", window.Fingerprint)
-	case records[0].TraceID == trace.ID && records[0].WindowStart.Equal(window.WindowStart):
-		window.Status, window.Fingerprint = api.TraceRepresentative, records[0].Fingerprint
-		window.Summary = fmt.Sprintf("The trace is stored as the representative of flow %s in bucket %s.",
-			window.Fingerprint, api.FormatTime(records[0].Bucket))
 	case len(evidence.groups) > 0:
 		window.Status = api.TraceLinked
 		window.Summary = fmt.Sprintf("The trace is stored as a linked trace of representative %s.", records[0].TraceID)
@@ -185,5 +218,4 @@ func (r *Reader) explainWindow(
 	if window.HasLateSpans {
 		window.Summary += " Some of its spans arrived after the window."
 	}
-	return window, err
 }

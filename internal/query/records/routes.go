@@ -4,7 +4,7 @@
 // A read first takes a StoreSummary of all shards, which says which buckets are sealed and retained. It then scans the
 // records of a bucket page by page (selection.go), and writes each with its link group (record_group.go). Finally it
 // confirms that none of those buckets has expired meanwhile. A trace is looked up by ID on all shards, and then by
-// package recovery (trace_lookup.go).
+// package recovery (trace_lookup.go). kept.go lists the kept traces, and pin.go has the only route that writes.
 package records
 
 import "flowdedup/internal/query"
@@ -37,4 +37,7 @@ func RegisterRoutes(handler *query.Handler) {
 	router.HandleJSON("GET /api/v1/flows/{fingerprint}", (*Reader).getFlowHistory)
 	router.HandleStream("GET /api/v1/traces/{trace_id}/late", (*Reader).streamLateSpans)
 	router.HandleJSON("GET /api/v1/traces/{trace_id}/explanation", (*Reader).getExplanation)
+	router.HandleJSON("POST /api/v1/traces/{trace_id}/pin", (*Reader).pinTrace)
+	router.HandleStream("GET /api/v1/keep/traces", (*Reader).streamKeptTraces)
+	router.HandleStream("GET /api/v1/keep/traces/{trace_id}", (*Reader).streamKeptTrace)
 }

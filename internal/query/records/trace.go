@@ -45,7 +45,9 @@ func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) 
 	if trace.State == api.OpenTrace {
 		output.SetHeader(api.ArrivalsToHeader, trace.ReadTo.String())
 	}
-	return writeTracesData(ctx, output, trace.Spans)
+	output.AppendText(`{"resourceSpans":[`)
+	defer output.AppendText("]}")
+	return writeResourceSpans(ctx, output, trace.Spans)
 }
 
 func (r *Reader) streamLateSpans(ctx context.Context, output *query.ResponseStream) error {
@@ -55,23 +57,15 @@ func (r *Reader) streamLateSpans(ctx context.Context, output *query.ResponseStre
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
-	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, id, arrivals)
+	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, id, arrivals, recovery.MaxLag)
 	if err != nil {
 		return err
 	}
 	output.SetHeader(api.ArrivalsFromHeader, covered.From.String())
 	output.SetHeader(api.ArrivalsToHeader, covered.To.String())
-	return writeTracesData(ctx, output, spans)
-}
-
-// writeTracesData writes a whole response. trace may be the zero value.
-func writeTracesData(ctx context.Context, output *query.ResponseStream, trace otlp.StoredTrace) error {
 	output.AppendText(`{"resourceSpans":[`)
 	defer output.AppendText("]}")
-	if trace.Data == nil && trace.ReadAt == nil {
-		return nil
-	}
-	return writeResourceSpans(ctx, output, trace)
+	return r.writeLateSpans(ctx, output, id, arrivals, spans)
 }
 
 // findMemberStart returns the start of the window that id means in the trace_ids of the record that the parameters

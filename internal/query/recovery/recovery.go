@@ -69,14 +69,14 @@ func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts 
 }
 
 // ReadLateSpans returns the late spans of id that arrived in the recoverable part of arrivals, and that part. It
-// includes all late spans of a window that is recoverable.
+// includes all late spans of a window that is recoverable, except those of the last maxLag.
 func ReadLateSpans(
-	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange,
+	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange, maxLag time.Duration,
 ) (spans otlp.StoredTrace, covered model.TimeRange, err error) {
 	if err := r.State.RequireFormat(model.FormatVersion6, "reading late spans"); err != nil {
 		return spans, covered, query.NewError(http.StatusBadRequest, "%v", err)
 	}
-	requiredTo := min(r.GetTime().Add(-MaxLag), arrivals.To)
+	requiredTo := min(r.GetTime().Add(-maxLag), arrivals.To-1)
 	progress, err := pollLocations(ctx, r, id, model.TimeRange{}, func(found assembly.TraceLocations) bool {
 		return found.Known.To > requiredTo
 	})

@@ -44,7 +44,9 @@ func TestPinnedTraceIsStoredOnceWithItsGroupAndChangesNoFlow(t *testing.T) {
 		f := startFixture(t, 1, newPipeline(1, []*trace{flow, target, pinned, open, source}))
 		f.runUntil(2 * bucket)
 		expectedTotals := f.getTotals()
-		require.True(t, f.pinTrace(pinned) && f.pinTrace(pinned) && f.pinTrace(open))
+		for _, requested := range []*trace{pinned, pinned, open} {
+			require.True(t, f.pinTrace(requested))
+		}
 		f.RestartReplicas()
 		f.runUntil(12 * bucket)
 		require.False(t, f.pinTrace(target), "its spans are released")

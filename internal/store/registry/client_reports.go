@@ -36,6 +36,7 @@ type reportContent struct {
 	Claims    []byte
 	Late      []model.LateCount
 	SpanCount uint64
+	Matches   []*ruleMatches `cbor:",omitempty"`
 }
 
 // SubmitReport applies report to shard, and returns the resulting cursor of each of report.Partitions.
@@ -43,7 +44,8 @@ type reportContent struct {
 // without content advances each cursor that is in report.Range.
 func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
 	var cursors []model.Time
-	for _, part := range splitReport(report, report.Range.From >= c.view.GetState().GetStoredMarksStart()) {
+	allowsExternalParents := report.Range.From >= c.view.GetState().GetStoredMarksStart()
+	for _, part := range splitReport(report, allowsExternalParents, groupMatches(c.view.GetState(), report.Matches)) {
 		current := c.view.GetState()
 		part.Acknowledged, part.CountsLimit = min(current.Reported, report.Range.From), getCountsLimit(current, shard)
 		result, err := c.proposeCommand(ctx, shard, reportCommand, part)
@@ -55,7 +57,7 @@ func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *mo
 	return cursors, nil
 }
 
-func splitReport(report *model.Report, allowsExternalParents bool) []reportPart {
+func splitReport(report *model.Report, allowsExternalParents bool, matches []*ruleMatches) []reportPart {
 	part := reportPart{Partitions: report.Partitions, Range: report.Range}
 	if report.IsEmpty() {
 		return []reportPart{part}
@@ -66,7 +68,9 @@ func splitReport(report *model.Report, allowsExternalParents bool) []reportPart 
 		claim.HasExternalParent = claim.HasExternalParent && allowsExternalParents
 		claims = appendClaim(claims, &claim, report.Range.From)
 	}
-	content := codec.Encode(reportContent{Claims: claims, Late: report.Late, SpanCount: report.SpanCount})
+	content := codec.Encode(reportContent{
+		Claims: claims, Late: report.Late, SpanCount: report.SpanCount, Matches: matches,
+	})
 	if part.LastIndex = (len(content) - 1) / maxReportPartSize; part.LastIndex > 0 {
 		part.Digest = xxh3.Hash(content)
 	}

@@ -41,6 +41,8 @@ const (
 	lateSumTable        table = 'z'
 	keptLabelTable      table = 'K'
 	pinnedLateTable     table = 'L'
+	ruleCountsTable     table = 'R'
+	ruleSecondTable     table = 'Q'
 )
 
 const (

@@ -64,7 +64,7 @@ func (r *testReplica) applyCommand(command []byte) {
 
 // encodeReport returns the command of a report that fits in one.
 func encodeReport(report *model.Report, countsLimit int) []byte {
-	part := splitReport(report, true)[0]
+	part := splitReport(report, true, nil)[0]
 	part.CountsLimit = countsLimit
 	return encodeCommand(reportCommand, part)
 }

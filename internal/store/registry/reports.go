@@ -85,6 +85,7 @@ func (m *machine) applyContent(part *reportPart) bool {
 	bucket := m.settings.GetBucket(part.Range.From).From
 	totals := m.applyClaims(part.Range.From, content.Claims)
 	totals.SpanCount = content.SpanCount
+	m.applyMatches(content.Matches)
 	for _, late := range content.Late {
 		m.addLateCount(bucket, &late)
 		totals.LateSpanCount += late.SpanCount

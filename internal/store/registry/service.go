@@ -61,6 +61,7 @@ func New(config Config) *Service {
 	handleRead(s, t, getRepresentativesMethod, (*Snapshot).getRepresentatives)
 	handleRead(s, t, getTracePartMethod, (*Snapshot).getTracePart)
 	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
+	handleUnqueuedRead(s, t, getRuleCountsMethod, (*Snapshot).getRuleCounts)
 	handleUnqueuedRead(s, t, listKeptMethod, (*Snapshot).listKeptTraces)
 	handleRead(s, t, listLatePartsMethod, (*Snapshot).listLateParts)
 	if config.Metrics != nil {

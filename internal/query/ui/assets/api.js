@@ -1,4 +1,4 @@
-/** Reads the API. */
+/** Calls the API. */
 
 import { formatQuery } from "./routes.js";
 
@@ -22,10 +22,10 @@ const formatURL = (segments, query = {}) => `api/${segments.map(encodeURICompone
 /** @param {string[]} segments The path below api/v1/. @param {Query} [query] */
 export const formatAPIURL = (segments, query) => formatURL(["v1", ...segments], query);
 
-/** @param {string} url @param {AbortSignal} [signal] */
-export async function fetchResponse(url, signal = viewController.signal) {
+/** @param {string} url @param {AbortSignal} [signal] @param {RequestInit} [options] */
+export async function fetchResponse(url, signal = viewController.signal, options = {}) {
   // With its cache, Chromium holds a request back until an earlier one for the same URL has been answered.
-  const response = await fetch(url, { signal, cache: "no-store" }).catch((cause) => {
+  const response = await fetch(url, { ...options, signal, cache: "no-store" }).catch((cause) => {
     throw new Error("This node does not answer.", { cause });
   });
   if (response.ok) return response;
@@ -36,6 +36,16 @@ export async function fetchResponse(url, signal = viewController.signal) {
 /** @template Result @param {string[]} segments @param {Query} [query] @returns {Promise<Result>} */
 export async function fetchJSON(segments, query) {
   return (await fetchResponse(formatAPIURL(segments, query))).json();
+}
+
+/**
+ * Leaving the view does not cancel a change.
+ * @template Result @param {string} method @param {string[]} segments @param {Query} [query] @param {object} [body]
+ * @returns {Promise<Result>}
+ */
+export async function sendChange(method, segments, query, body) {
+  const options = { method, body: JSON.stringify(body), headers: { "Content-Type": "application/json" } };
+  return (await fetchResponse(formatAPIURL(segments, query), new AbortController().signal, options)).json();
 }
 
 /** @returns {Promise<Status>} */

@@ -9,7 +9,7 @@ import { fetchSpanRows } from "./spans.js";
 
 /** @import {Child} from "./dom.js" */
 /** @import {Row} from "./spans.js" */
-/** @import {FlowRecord, Link} from "./types.js" */
+/** @import {Link, LinkGroup} from "./types.js" */
 /** @typedef {{trace_id: string, window_start?: string, group?: {bucket: string, fingerprint: string}}} Member */
 
 /** The reads run one at a time, so that they leave connections for the status. */
@@ -62,10 +62,11 @@ function createMemberRow(member, currentID) {
 
 /**
  * Lists the group of record without the trace that the view shows.
- * @param {FlowRecord} record @param {string} currentID @param {string} currentStart
+ * @param {LinkGroup} record @param {string} currentID @param {string} currentStart
  */
 export function createLinkedTraceCard(record, currentID, currentStart) {
-  const group = { bucket: record.bucket, fingerprint: record.fingerprint };
+  const { bucket, fingerprint } = record;
+  const group = bucket && fingerprint ? { bucket, fingerprint } : undefined;
   /** @type {Member[]} */
   const all = [...record.trace_ids.map((id) => ({ trace_id: id, group })), ...record.further_windows];
   const windows = all.filter((member) => member.trace_id === currentID);

@@ -9,6 +9,7 @@ import { renderCardinality } from "./views/cardinality.js";
 import { renderChanges } from "./views/changes.js";
 import { renderFlow } from "./views/flow.js";
 import { renderFlows } from "./views/flows.js";
+import { renderKeptTraces } from "./views/keep.js";
 import { renderLateSpans } from "./views/late.js";
 import { renderOverview } from "./views/overview.js";
 import { renderServices } from "./views/services.js";
@@ -21,6 +22,7 @@ const views = new Map(Object.entries({
   "#/flow": renderFlow,
   "#/changes": renderChanges,
   "#/trace": renderTrace,
+  "#/keep": renderKeptTraces,
   "#/services": renderServices,
   "#/late": renderLateSpans,
   "#/cardinality": renderCardinality,

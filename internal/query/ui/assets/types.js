@@ -46,6 +46,12 @@
  * @typedef {{from: string, window: string, max_window: string, services: LateSpans[]}} LateReport
  * @typedef {{name: string, spans_accepted: number, spans_refused: number, records_stored: number, limited: string,
  *   remedy?: string, mode: string, spans_per_second?: number}} Service
+ * @typedef {{name: string, where: string, max_per_second: number, effective_at: string, ends_at?: string,
+ *   matched: number, kept: number, over_limit: number}} KeepRule
+ * @typedef {{trace_ids: string[], further_windows: {trace_id: string, window_start: string}[], bucket?: string,
+ *   fingerprint?: string}} LinkGroup
+ * @typedef {{trace_id: string, window_start: string,
+ *   group: LinkGroup & {span_count: number, member_count: number, truncated: boolean} | null}} KeptTrace
  * @typedef {{from: string, services: Service[], missing_nodes: string[]}} ServiceList
  * @typedef {{suggested_max_sibling_count: number, limits: {max_sibling_count: number, excess_flow_count: number}[],
  *   operations: {service: string, name: string, flow_count: number, max_count: number}[]}} Repetition

@@ -1,14 +1,16 @@
-import { fetchJSON, formatAPIURL } from "../api.js";
-import { createBadge, createCard, createFlowLink, createLateWarning, createTraceLink } from "../components.js";
-import { createElement, createLink } from "../dom.js";
-import { formatCount, formatTime } from "../format.js";
+import { fetchJSON, formatAPIURL, sendChange } from "../api.js";
+import {
+  createBadge, createCard, createFlowLink, createLateWarning, createNotice, createTraceLink,
+} from "../components.js";
+import { createButton, createElement, createLink, renderMessage } from "../dom.js";
+import { formatCount, formatQuantity, formatTime } from "../format.js";
 import { createLinkedTraceCard } from "../links.js";
 import { refreshPeriodically, renderAsynchronously } from "../loading.js";
 import { formatRoute } from "../routes.js";
 import { createFlowTable, createTable } from "../tables.js";
 import { createWaterfall } from "../waterfall.js";
 
-/** @import {Explanation, Flow, FlowHistory, FlowRecord, TraceWindow} from "../types.js" */
+/** @import {Explanation, Flow, FlowHistory, FlowRecord, KeptTrace, TraceWindow} from "../types.js" */
 
 const refreshSeconds = 2;
 
@@ -37,6 +39,29 @@ const createMemberCard = (id, windowStart, group) => group.member_count > 1 && r
   const record = await fetchJSON(["buckets", group.bucket, "flows", group.fingerprint]);
   return createLinkedTraceCard(record, id, windowStart);
 });
+
+/** @param {string} id @param {string} windowStart */
+const createKeptGroupCard = (id, windowStart) => renderAsynchronously(async () => {
+  /** @type {KeptTrace} */
+  const { group } = await fetchJSON(["keep", "traces", id], { window_start: windowStart });
+  return group && createLinkedTraceCard(group, id, windowStart);
+});
+
+/** @param {string} id @param {TraceWindow} traceWindow */
+function createPinControl(id, { window_start: start, has_late_spans: hasLateSpans }) {
+  const control = createElement("div");
+  const button = createButton(hasLateSpans ? "Pin with its late spans" : "Pin", async () => {
+    Object.assign(button, { disabled: true, textContent: "Pinning…" });
+    /** @type {Promise<{late_span_count: number}>} */
+    const pin = sendChange("POST", ["traces", id, "pin"], { window_start: start });
+    control.replaceChildren(await pin.then(({ late_span_count: count }) => createElement("p",
+      `It is pinned${count > 0 ? `, with ${formatQuantity(count, "late span")}` : ""}, and stays as long as its bucket. `,
+      createLink(formatRoute("keep"), "See the pinned traces")),
+    (error) => createNotice("bad", renderMessage(error.message))));
+  });
+  control.append(button);
+  return control;
+}
 
 /** The figures of record grow until its bucket is sealed. @param {Flow} record */
 const createOwnFlowTable = ({ bucket, fingerprint }) => renderAsynchronously(async () => {
@@ -72,19 +97,22 @@ function createSpanCard(explanation, traceWindow, spanID) {
 function createWindowSection(explanation, traceWindow, spanID) {
   const id = explanation.trace_id;
   const { window_start: start, status, fingerprint, records } = traceWindow;
-  const ownRecords = records.slice(0, status === "linked" ? 0 : 1);
-  const isStored = status === "representative" || status === "linked";
+  const isLinkedOrKept = status === "linked" || status === "kept";
+  const ownRecords = records.slice(0, isLinkedOrKept ? 0 : 1);
+  const isStored = status === "representative" || isLinkedOrKept;
   const section = createElement("div.stack",
     createCard(`Window opened at ${formatTime(start)} UTC`, createOutcome(traceWindow),
       traceWindow.has_late_spans && createLateWarning("this trace"),
+      createPinControl(id, traceWindow),
       ownRecords.length > 0 &&
         [createElement("h3", "Its flow, over all traces of the bucket"), createOwnFlowTable(ownRecords[0])],
-      status === "linked" && fingerprint && createElement("p", "Its own flow is ",
+      isLinkedOrKept && fingerprint && createElement("p", "Its own flow is ",
         createLink(formatRoute("flow", { fingerprint }), createElement("code", fingerprint))),
       createGroupTable(records.slice(ownRecords.length)),
       traceWindow.may_have_more_records && createElement("p.muted", "It may be in more groups, which are not shown.")),
     createSpanCard(explanation, traceWindow, spanID),
-    isStored && createMemberCard(id, start, records[0]),
+    isStored && (status === "kept" || records.length === 0
+      ? createKeptGroupCard(id, start) : createMemberCard(id, start, records[0])),
     status === "repeat" &&
       createCard("The flow's representative", createWaterfall(records[0].trace_id, records[0].window_start)));
   if (status === "open" || status === "pending") {

@@ -1,0 +1,192 @@
+package records
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query"
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/recovery"
+	"flowdedup/internal/store/registry"
+)
+
+const (
+	// storeTimeout is the time for which a pin waits until a closed trace is stored.
+	storeTimeout      = 5 * time.Second
+	storePollInterval = 50 * time.Millisecond
+)
+
+// pinTrace responds once the pin and the late spans that were acknowledged before the request are durable.
+func (r *Reader) pinTrace(ctx context.Context) (any, error) {
+	var id model.TraceID
+	r.Parameters.ReadValue("trace_id", &id)
+	starts := model.TimeRange{From: r.Parameters.GetTime("window_start", 0), To: query.MaxTime}
+	if starts.From != 0 {
+		starts.To = starts.From + 1
+	}
+	if err := r.State.RequireFormat(model.FormatVersion6, "pinning a trace"); err != nil {
+		r.Parameters.RejectRequest("%v", err)
+	}
+	if r.Parameters.Err != nil {
+		return nil, r.Parameters.Err
+	}
+	trace, current, err := r.pinCurrentWindow(ctx, id, starts)
+	if err != nil {
+		return nil, err
+	}
+	result := api.Pin{TraceID: id, WindowStart: trace.Start.UTC(), State: api.OpenTrace}
+	arrivals := model.TimeRange{From: trace.Start.Add(r.State.Settings.Window), To: current.Known.To}
+	if arrivals.From > arrivals.To {
+		return result, nil
+	}
+	for _, window := range current.Windows {
+		if window.Start > trace.Start {
+			arrivals.To = min(arrivals.To, window.Start)
+		}
+	}
+	result.LateSpanCount, err = r.pinLateSpans(ctx, trace, arrivals)
+	if err != nil {
+		return nil, fmt.Errorf("trace %s is pinned, but not all its late spans: %w", id, err)
+	}
+	result.State, err = r.waitUntilStored(ctx, trace)
+	return result, err
+}
+
+// pinCurrentWindow returns the pinned window, and a state that has every span from before the request. Waiting for that
+// state takes seconds, in which a window could be released, so the first attempt precedes it.
+func (r *Reader) pinCurrentWindow(
+	ctx context.Context, id model.TraceID, starts model.TimeRange,
+) (trace model.TraceKey, current assembly.TraceState, err error) {
+	memberships, err := r.FindTrace(ctx, id)
+	if err == nil {
+		current, err = r.Assembly.ExplainTrace(ctx, id)
+	}
+	if err == nil {
+		trace, err = r.pinRecoverableWindow(ctx, id, starts, current, memberships)
+	}
+	if err == nil {
+		current, err = r.fetchTraceState(ctx, id)
+	}
+	if err == nil && trace.Start == 0 {
+		trace, err = r.pinRecoverableWindow(ctx, id, starts, current, memberships)
+	}
+	for index := 0; index < len(memberships) && err == nil && trace.Start == 0; index++ {
+		if stored := memberships[index].Member.Trace; starts.Contains(stored.Start) {
+			trace, err = r.pinWindow(ctx, stored, true)
+		}
+	}
+	if err == nil && trace.Start == 0 {
+		err = query.NewError(http.StatusNotFound,
+			"trace %s is not stored and not recoverable; `flowdedup explain` says why", id)
+	}
+	return trace, current, err
+}
+
+// pinRecoverableWindow returns the zero key if no window of known that opened in starts can be pinned.
+func (r *Reader) pinRecoverableWindow(
+	ctx context.Context, id model.TraceID, starts model.TimeRange, known assembly.TraceState,
+	memberships []registry.Membership,
+) (pinned model.TraceKey, err error) {
+	for index := 0; index < len(known.Windows) && err == nil && pinned.Start == 0; index++ {
+		if trace := (model.TraceKey{ID: id, Start: known.Windows[index].Start}); starts.Contains(trace.Start) {
+			// A linked trace needs a record of its own, because its group may be truncated or expire earlier.
+			pinned, err = r.pinWindow(ctx, trace, slices.ContainsFunc(memberships, func(m registry.Membership) bool {
+				return m.Member.Trace == trace && (m.IsRepresentative || m.IsKept)
+			}))
+		}
+	}
+	return pinned, err
+}
+
+// pinWindow returns trace, or the zero key if it cannot be pinned.
+func (r *Reader) pinWindow(ctx context.Context, trace model.TraceKey, isStored bool) (model.TraceKey, error) {
+	if trace.Start < r.State.GetExpiryHorizon() {
+		return model.TraceKey{}, nil
+	}
+	isPinned, err := r.Registry.PinTrace(ctx, trace, isStored)
+	r.RecordProgress()
+	if !isPinned {
+		return model.TraceKey{}, err
+	}
+	return trace, nil
+}
+
+// pinLateSpans returns the number of the recoverable spans of trace that arrived in arrivals, which it stores.
+func (r *Reader) pinLateSpans(ctx context.Context, trace model.TraceKey, arrivals model.TimeRange) (int, error) {
+	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, trace.ID, arrivals, 0)
+	if err != nil || spans.ReadAt == nil {
+		return 0, err
+	}
+	spanCount := 0
+	err = spans.VisitParts(MaxPartSize, func(part []byte) error {
+		if len(part) > registry.MaxLatePartSize {
+			return query.NewError(http.StatusBadRequest,
+				"a late span has %d bytes with its resource, but the limit is %d", len(part), registry.MaxLatePartSize)
+		}
+		defer r.RecordProgress()
+		var counter otlp.Merger
+		if _, err := counter.MergeFragments([][]byte{part}); err != nil {
+			return err
+		}
+		spanCount += counter.SpanCount
+		return r.Registry.PinLateSpans(ctx, registry.LatePart{Trace: trace, Arrivals: covered, Data: part})
+	})
+	return spanCount, err
+}
+
+func (r *Reader) waitUntilStored(ctx context.Context, trace model.TraceKey) (api.TraceState, error) {
+	isTrace := func(membership registry.Membership) bool { return membership.Member.Trace == trace }
+	for deadline := time.Now().Add(storeTimeout); time.Now().Before(deadline); {
+		memberships, err := r.FindTrace(ctx, trace.ID)
+		if err != nil || slices.ContainsFunc(memberships, isTrace) {
+			return api.StoredTrace, err
+		}
+		if err := host.Sleep(ctx, storePollInterval); err != nil {
+			return "", err
+		}
+	}
+	return api.RecoverableTrace, nil
+}
+
+// writeLateSpans appends to the open array of output the pinned late spans of id that may have arrived in arrivals, and
+// then the other spans of recovered, which may be the zero value.
+func (r *Reader) writeLateSpans(
+	ctx context.Context, output *query.ResponseStream, id model.TraceID, arrivals model.TimeRange,
+	recovered otlp.StoredTrace,
+) error {
+	var merger otlp.Merger
+	writeDistinct := func(part []byte) error {
+		previousCount := merger.SpanCount
+		distinct, err := merger.MergeFragments([][]byte{part})
+		if err == nil {
+			err = r.RetainMemory(ctx, (merger.SpanCount-previousCount)*query.EntryMemory)
+		}
+		r.RecordProgress()
+		if err != nil || len(distinct) == 0 {
+			return err
+		}
+		return writeResourceSpans(ctx, output, otlp.StoredTrace{Data: distinct})
+	}
+	err := r.Registry.VisitLateParts(ctx, id, func(part registry.LatePart) error {
+		if !part.Arrivals.Overlaps(arrivals) {
+			return nil
+		}
+		return writeDistinct(part.Data)
+	})
+	switch {
+	case err != nil || recovered.ReadAt == nil:
+		return err
+	case merger.SpanCount == 0:
+		return writeResourceSpans(ctx, output, recovered)
+	}
+	// The merger reads a part again during its next call.
+	return recovered.VisitParts(MaxPartSize, func(part []byte) error { return writeDistinct(bytes.Clone(part)) })
+}
