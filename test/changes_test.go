@@ -116,6 +116,40 @@ func TestShiftsAreFoundWithoutDurationBands(t *testing.T) {
 	require.InEpsilon(t, 4, shifted[0].Ratio, 0.1)
 }
 
+func TestChangesListSurgesSlowTailsAndVersions(t *testing.T) {
+	t.Parallel()
+	cluster, traffic := harness.Start(t, harness.Options{}), &routeTraffic{request: ptrace.NewTraces()}
+	const usual = 20 * time.Millisecond
+	declined := harness.Span{Service: "bank", IsError: true}
+	var from string
+	for _, isIncident := range []bool{false, true} {
+		failureCount, slowCount, browseFactor := 2, 0, 1
+		if isIncident {
+			failureCount, slowCount, browseFactor = 76, 45, 10
+			traffic.addTraces(9, "pay", usual, harness.Span{
+				Service: "fraud", IsError: true, Attributes: map[string]any{"service.version": "2.4.1"},
+			})
+		}
+		traffic.addTraces(200-failureCount, "pay", usual, harness.Span{Service: "bank"})
+		traffic.addTraces(failureCount, "pay", usual, declined)
+		traffic.addTraces(45*browseFactor, "browse", usual, harness.Span{Service: "cache"})
+		traffic.addTraces(5*browseFactor, "browse", usual, harness.Span{Service: "cache", IsError: true})
+		traffic.addTraces(1500-slowCount, "read", usual, harness.Span{Service: "cache"})
+		traffic.addTraces(slowCount, "read", time.Second, harness.Span{Service: "cache"})
+		from = api.FormatTime(traffic.sendRequest(cluster).Start)
+	}
+	changes := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from)
+	require.Equal(t, []int{1, 1, 1}, []int{changes.SurgeCount, changes.ShiftedCount, changes.NewCount})
+	require.Equal(t, api.FailureShare{Count: 76, OperationTraceCount: 209, Share: 76.0 / 209}, changes.Surges[0].Failures)
+	require.Equal(t, api.FailureShare{Count: 2, OperationTraceCount: 200, Share: 0.01}, changes.Surges[0].BaselineFailures)
+	require.Equal(t, []any{"read", 99}, []any{changes.Shifted[0].RootName, changes.Shifted[0].Percentile})
+	require.Equal(t, []api.ServiceVersion{{Service: "fraud", Version: "2.4.1"}}, changes.New[0].ServiceVersions)
+	for service, expected := range map[string]int{"bank": 1, "cache": 0} {
+		filtered := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from, "--service", service)
+		require.Len(t, filtered.Surges, expected, service)
+	}
+}
+
 func TestFlowsOfEarlierIdentitySettingsDoNotStayVanished(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})

@@ -143,6 +143,24 @@ type Decoder struct {
 // Decode parses the result of AppendEncoding. The shape's slices are valid until the next call; its strings
 // stay valid.
 func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
+	result, err := d.decodeNodes(encoded, math.MaxInt)
+	if err == nil && result.HasVariants() && len(result.variants) != len(result.Labels) {
+		return nil, errMalformed
+	}
+	return result, err
+}
+
+// HashRootOperation returns a hash of the service and the name of Shape.GetRoot. It decodes only that label.
+func (d *Decoder) HashRootOperation(encoded []byte) (uint64, error) {
+	top, err := d.decodeNodes(encoded, 1)
+	if err != nil {
+		return 0, err
+	}
+	root := top.GetRoot()
+	return root.hashOperation(), nil
+}
+
+func (d *Decoder) decodeNodes(encoded []byte, maxNodeCount int) (*Shape, error) {
 	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
 	d.strings, d.tags = d.strings[:0], d.tags[:0]
 	version := d.readNumber()
@@ -168,7 +186,7 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 	if version >= labelKeysVersion {
 		result.variants = d.readVariants()
 	}
-	for len(d.unread) > 0 && !d.isMalformed {
+	for len(d.unread) > 0 && !d.isMalformed && len(result.Nodes) < maxNodeCount {
 		node := Node{Parent: d.readNumber() + OrphanParent, Label: d.readNumber()}
 		if node.Parent >= len(result.Nodes) || node.Label > len(result.Labels) {
 			return nil, errMalformed
@@ -178,7 +196,7 @@ func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
 		}
 		result.Nodes = append(result.Nodes, node)
 	}
-	if d.isMalformed || result.HasVariants() && len(result.variants) != len(result.Labels) {
+	if d.isMalformed {
 		return nil, errMalformed
 	}
 	return result, nil
@@ -223,6 +241,10 @@ func (d *Decoder) readString() string {
 }
 
 func (d *Decoder) readNumber() int {
+	if unread := d.unread; len(unread) > 0 && unread[0] < 0x80 {
+		d.unread = unread[1:]
+		return int(unread[0])
+	}
 	number, size := binary.Uvarint(d.unread)
 	if size <= 0 || number >= 1<<31 {
 		d.isMalformed = true

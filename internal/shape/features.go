@@ -1,6 +1,10 @@
 package shape
 
-import "flowdedup/internal/platform/model"
+import (
+	"math/bits"
+
+	"flowdedup/internal/platform/model"
+)
 
 // A feature is the hash of a label, a call or the structure of a flow. Nodes exchange features, so a change of their
 // definition needs a new peer method.
@@ -59,14 +63,19 @@ type FeatureSearch struct {
 	// Found lists each such feature once.
 	Found    []uint64
 	isSought map[uint64]bool
-	finder   featureFinder
+	// maySeek has a bit for the low bits of each feature of isSought, which spares nearly all lookups of the others.
+	maySeek []uint64
+	finder  featureFinder
 }
 
 // NewFeatureSearch returns a search for features.
 func NewFeatureSearch(features []uint64) *FeatureSearch {
 	s := &FeatureSearch{isSought: make(map[uint64]bool, len(features))}
+	s.maySeek = make([]uint64, 1<<bits.Len(uint(len(features)/4)))
 	for _, feature := range features {
+		word, mask := s.locateBit(feature)
 		s.isSought[feature] = true
+		*word |= mask
 	}
 	return s
 }
@@ -91,8 +100,12 @@ func (s *FeatureSearch) AddPart(part *Shape) {
 // hashPartRoot returns the feature of a label that is at the top level of a part. It is never exchanged.
 func hashPartRoot(label uint64) uint64 { return model.MixBits(label) + 1 }
 
+func (s *FeatureSearch) locateBit(feature uint64) (word *uint64, mask uint64) {
+	return &s.maySeek[feature>>6&uint64(len(s.maySeek)-1)], 1 << (feature & 63)
+}
+
 func (s *FeatureSearch) addFeature(feature uint64) {
-	if s.isSought[feature] {
+	if word, mask := s.locateBit(feature); *word&mask != 0 && s.isSought[feature] {
 		s.isSought[feature], s.Found = false, append(s.Found, feature)
 	}
 }

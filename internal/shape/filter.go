@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
 )
 
 // Filter selects shapes by their labels. An empty field selects every shape. It is not safe for
@@ -19,7 +20,7 @@ type Filter struct {
 	Service, Operation string
 	// Tags has elements "key" or "key=value". Each must match some span.
 	Tags []string
-	// Words are in lower case. Each must occur in some service, span name or tag value, in any case.
+	// Words are in lower case, without spaces. Each must occur in some service, span name or tag value, in any case.
 	Words []string
 
 	// text and absentWords are buffers of hasWords.
@@ -30,6 +31,20 @@ type Filter struct {
 // IsEmpty reports whether f selects every shape.
 func (f *Filter) IsEmpty() bool {
 	return f.Service == "" && f.Operation == "" && len(f.Tags) == 0 && len(f.Words) == 0
+}
+
+// RemoveFingerprint returns f without the words that are at least 8 leading digits of fingerprint. f is unchanged.
+func (f *Filter) RemoveFingerprint(fingerprint model.Fingerprint) *Filter {
+	const minDigitCount = 8
+	isAbbreviation := func(word string) bool {
+		return len(word) >= minDigitCount && strings.HasPrefix(fingerprint.String(), word)
+	}
+	if !slices.ContainsFunc(f.Words, isAbbreviation) {
+		return f
+	}
+	remaining := *f
+	remaining.Words = slices.DeleteFunc(slices.Clone(f.Words), isAbbreviation)
+	return &remaining
 }
 
 // MatchesShape reports whether s satisfies every condition of f.
@@ -89,13 +104,10 @@ func (f *Filter) hasWords(s *Shape) bool {
 			}
 			isSearched[address] = true
 		}
-		f.text = f.text[:0]
-		for _, character := range text {
-			f.text = utf8.AppendRune(f.text, unicode.ToLower(character))
+		f.text = append(appendLowerCase(f.text, text), ' ')
+		if len(f.text) > maxEncodedSize {
+			f.removePresentWords()
 		}
-		f.absentWords = slices.DeleteFunc(f.absentWords, func(word string) bool {
-			return bytes.Contains(f.text, []byte(word))
-		})
 	}
 	for _, label := range s.Labels {
 		searchText(label.Service)
@@ -104,5 +116,26 @@ func (f *Filter) hasWords(s *Shape) bool {
 			searchText(tag.Value)
 		}
 	}
+	f.removePresentWords()
 	return len(f.absentWords) == 0
+}
+
+// removePresentWords searches and empties f.text, whose strings are separated by spaces, which no word has.
+func (f *Filter) removePresentWords() {
+	isPresent := func(word string) bool { return bytes.Contains(f.text, []byte(word)) }
+	f.absentWords, f.text = slices.DeleteFunc(f.absentWords, isPresent), f.text[:0]
+}
+
+func appendLowerCase(output []byte, text string) []byte {
+	for _, character := range text {
+		switch {
+		case character >= utf8.RuneSelf:
+			output = utf8.AppendRune(output, unicode.ToLower(character))
+		case 'A' <= character && character <= 'Z':
+			output = append(output, byte(character)+'a'-'A')
+		default:
+			output = append(output, byte(character))
+		}
+	}
+	return output
 }

@@ -57,6 +57,11 @@ type Node struct {
 // IsTruncated reports whether the size limit of the encoding has removed nodes.
 func (s *Shape) IsTruncated() bool { return len(s.Nodes)+s.IgnoredCount < s.SpanCount }
 
+// MayOmitLabels reports whether s may lack a label of its trace. hasIgnoreRule describes the rules of that trace.
+func (s *Shape) MayOmitLabels(hasIgnoreRule bool) bool {
+	return s.IsTruncated() || s.HasCutString() || s.IgnoredCount > 0 && hasIgnoreRule
+}
+
 // HasCutString reports whether the encoding may have cut a string of s.
 func (s *Shape) HasCutString() bool {
 	isCut := func(text string) bool { return len(text) >= maxStringSize }

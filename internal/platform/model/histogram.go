@@ -1,6 +1,7 @@
 package model
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -87,6 +88,15 @@ func (h Histogram) GetCount() (count uint64) {
 		count += bin.Count
 	}
 	return count
+}
+
+// GetQuantileBounds returns the bounds of the bin that contains quantile, or zeros for an empty histogram.
+func (h Histogram) GetQuantileBounds(quantile float64) (from, to time.Duration) {
+	count := h.GetCount()
+	if count == 0 {
+		return 0, 0
+	}
+	return h.GetRankBounds(min(max(uint64(math.Ceil(quantile*float64(count))), 1), count))
 }
 
 // GetRankBounds returns a range [from, to) that contains the duration at rank, which counts from 1 in ascending

@@ -165,3 +165,8 @@ func (r EpochRules) GetVersion() uint64 {
 	}
 	return version
 }
+
+// HasIgnoreRule reports whether a name rule of r ignores spans.
+func (r *IdentityRules) HasIgnoreRule() bool {
+	return slices.ContainsFunc(r.NameRules, func(rule NameRule) bool { return rule.IsIgnored })
+}

@@ -37,7 +37,7 @@ func (r *reader) findCauses(
 	if err != nil {
 		return nil, err
 	}
-	if err := r.markKnownFeatures(ctx, &analysis, baseline); err != nil {
+	if err := r.scanKnownFeatures(ctx, analysis.ListFeatures(), baseline, analysis.MarkKnown); err != nil {
 		return nil, err
 	}
 	omissions := analysis.NewOmissionFilter()
@@ -265,22 +265,20 @@ func (r *reader) compareWholeFlows(
 	return err
 }
 
-// markKnownFeatures marks the features of analysis that an announced flow of baseline has.
-func (r *reader) markKnownFeatures(
-	ctx context.Context, analysis *shape.NoveltyAnalysis, baseline model.TimeRange,
+// scanKnownFeatures passes those of features that an announced flow of baseline has to visit.
+func (r *reader) scanKnownFeatures(
+	ctx context.Context, features []uint64, baseline model.TimeRange, visit func(feature uint64),
 ) error {
-	features := analysis.ListFeatures()
-	markKnown := func(feature uint64) error {
-		analysis.MarkKnown(feature)
-		return nil
-	}
 	source := func(ctx context.Context, shard model.Shard, emit func([]uint64) error) error {
 		return r.Registry.VisitKnownFeatures(ctx, shard, features, baseline, emit)
 	}
-	return query.ScanShards(ctx, &r.Request, query.UnorderedScan, source, markKnown)
+	return query.ScanShards(ctx, &r.Request, query.UnorderedScan, source, func(feature uint64) error {
+		visit(feature)
+		return nil
+	})
 }
 
-// markOmittedFeatures is markKnownFeatures for the spans that the shapes which omissions matches lack.
+// markOmittedFeatures marks the features of the spans that the shapes which omissions matches lack.
 func (r *reader) markOmittedFeatures(
 	ctx context.Context, analysis *shape.NoveltyAnalysis, omissions shape.OmissionFilter, baseline model.TimeRange,
 ) error {

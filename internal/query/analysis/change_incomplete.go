@@ -15,7 +15,7 @@ import (
 )
 
 // incompleteSearch finds the incomplete shapes of a range that have a label which neither the baseline nor an earlier
-// shape of the range has. A torn trace of a stored flow has no such label. It takes up to four scans of the shapes, and
+// shape of the range has. A torn trace of a stored flow has no such label. It takes up to five scans of the shapes, and
 // memory for each distinct label of the candidates.
 type incompleteSearch struct {
 	*reader
@@ -86,6 +86,9 @@ func (s *incompleteSearch) findFirstHolders(ctx context.Context) (labelHolders, 
 	if err := s.collectLabels(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.removeKnownLabels(ctx); err != nil {
+		return nil, err
+	}
 	// The stored shapes usually have all labels, which spares reading the representatives of large flows.
 	hasTruncated, err := s.removeBaselineLabels(ctx, false)
 	if err == nil && hasTruncated {
@@ -114,12 +117,24 @@ func (s *incompleteSearch) collectLabels(ctx context.Context) error {
 		})
 		return slices.Collect(maps.Keys(labels)), err
 	}
-	return records.ScanSelectedShapes(ctx, &s.Reader, s.current, s.isCandidate, listLabels, func(label uint64) error {
+	source := s.Registry.VisitFlowsWithShapes
+	addLabel := func(label uint64) error {
 		if s.sought[label] {
 			return nil
 		}
 		s.sought[label] = true
 		return s.RetainMemory(ctx, query.EntryMemory)
+	}
+	return records.ScanSelectedShapes(ctx, &s.Reader, source, s.current, s.isCandidate, listLabels, addLabel)
+}
+
+// removeKnownLabels lets the shards search the flows of the baseline, which have all labels of their torn traces.
+func (s *incompleteSearch) removeKnownLabels(ctx context.Context) error {
+	if s.baseline.From == s.baseline.To {
+		return nil
+	}
+	return s.scanKnownFeatures(ctx, slices.Collect(maps.Keys(s.sought)), s.baseline, func(label uint64) {
+		delete(s.sought, label)
 	})
 }
 

@@ -107,7 +107,9 @@ func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api
 	}
 	changed := make([]api.ChangedFlow, len(flows))
 	for index, flow := range flows {
-		changed[index] = api.ChangedFlow{Flow: flow, BucketCount: candidates[index].BucketCount}
+		changed[index] = api.ChangedFlow{
+			Flow: flow, BucketCount: candidates[index].BucketCount, ServiceVersions: []api.ServiceVersion{},
+		}
 	}
 	for block := range slices.Chunk(changed, rankedBlockSize) {
 		slices.SortStableFunc(block, func(left, right api.ChangedFlow) int {

@@ -51,7 +51,7 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 		HasIdentityChanged: slices.ContainsFunc(r.State.Identity, func(rules *model.IdentityRules) bool {
 			return rules.From >= max(min(baseline.To, current.From+1), 1) && rules.From < max(current.To, baseline.To)
 		}),
-		Shifted: []api.ShiftedFlow{}, Causes: []api.Cause{},
+		Shifted: []api.ShiftedFlow{}, Surges: []api.SurgedFlow{}, Causes: []api.Cause{},
 	}
 	for _, times := range []model.TimeRange{current, baseline} {
 		if err := r.VisitBuckets(ctx, times, func(bucket api.Bucket) error {
@@ -65,11 +65,10 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 		_, err = r.listChangedFlows(ctx, changes, selection, comparedRanges{current, baseline})
 		return changes, err
 	}
-	finishShifts, stopShifts := r.startStep(ctx, shiftsMemory, func(ctx context.Context, r *reader) (err error) {
-		changes.Shifted, changes.ShiftedCount, err = r.findShifts(ctx, selection, current, baseline)
-		return err
+	finishTrends, stopTrends := r.startStep(ctx, trendsMemory, func(ctx context.Context, r *reader) error {
+		return r.findTrends(ctx, changes, selection, comparedRanges{current, baseline})
 	})
-	defer stopShifts()
+	defer stopTrends()
 	added, err := r.listChangedFlows(ctx, changes, selection, comparedRanges{current, baseline})
 	if err != nil {
 		return nil, err
@@ -78,10 +77,13 @@ func (r *reader) compareRanges(ctx context.Context) (*api.Changes, error) {
 	if err != nil {
 		return nil, err
 	}
-	return changes, finishShifts()
+	if err := r.setServiceVersions(ctx, changes); err != nil {
+		return nil, err
+	}
+	return changes, finishTrends()
 }
 
-// listChangedFlows sets the lists and counts of changes other than its causes and shifts, and returns the new
+// listChangedFlows sets the lists and counts of changes other than its causes and trends, and returns the new
 // flows and then the subsets, up to rankedBlockSize together.
 func (r *reader) listChangedFlows(
 	ctx context.Context, changes *api.Changes, selection *changeSelection, ranges comparedRanges,

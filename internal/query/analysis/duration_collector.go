@@ -13,38 +13,17 @@ import (
 	"flowdedup/internal/query/records"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/trend"
 )
 
-// The histograms of a large bucket do not fit in memory. So a request for shifts scans each bucket once for a small
-// index, and then reads the histograms of the flows with enough traces in batches.
+// The shards cannot compare the duration bands of one flow, which have unrelated fingerprints, and the histograms of a
+// large bucket do not fit in memory. So a request scans each bucket once for a small index, and then reads the
+// histograms of the flows with enough traces in batches. Before format version 6, it does so without bands too.
 
-const (
-	// comparedBatchSize is the number of records from which a batch takes no further flow.
-	comparedBatchSize = query.PageMemory / query.RecordMemory
-	// shiftsMemory is the least that findShifts needs.
-	shiftsMemory = 3 * query.PageMemory
-)
+// comparedBatchSize is the number of records from which a batch takes no further flow.
+const comparedBatchSize = query.PageMemory / query.RecordMemory
 
-// durationComparison covers all duration bands of one flow, because a shift moves traces between them.
-type durationComparison struct {
-	current, baseline model.Histogram
-	// shown is the record of the current range with the most traces.
-	shown      registry.RecordKey
-	shownCount uint64
-}
-
-func (c *durationComparison) addRecord(record *registry.Record, isCurrent bool) {
-	if !isCurrent {
-		c.baseline.Merge(record.Counts.Durations)
-		return
-	}
-	c.current.Merge(record.Counts.Durations)
-	if record.Counts.TraceCount > c.shownCount {
-		c.shown, c.shownCount = record.Key, record.Counts.TraceCount
-	}
-}
-
-// durationEntry is a record in a durationCollector. The records of one durationComparison have equal keys.
+// durationEntry is a record in a durationCollector. The records of one flow have equal keys.
 type durationEntry struct {
 	key         uint64
 	fingerprint model.Fingerprint
@@ -97,15 +76,16 @@ func (c *durationCollector) canShowShift(flow []durationEntry) bool {
 			baselineCount += uint64(entry.traceCount)
 		}
 	}
-	_, _, isKnown := getRankInterval(min(currentCount, baselineCount), 0.5)
-	return isKnown
+	return trend.CanShowShift(min(currentCount, baselineCount))
 }
 
 // countReader returns the record of each of keys, with its counts.
 type countReader func(keys []registry.RecordKey) ([]*registry.Record, error)
 
 // visitComparisons passes the comparison of each flow that can show a shift to visit. It reads each record once.
-func (c *durationCollector) visitComparisons(readCounts countReader, visit func(*durationComparison) error) error {
+func (c *durationCollector) visitComparisons(
+	readCounts countReader, visit func(*registry.FlowDurations) error,
+) error {
 	slices.SortFunc(c.entries, func(left, right durationEntry) int {
 		if left.key != right.key {
 			return cmp.Compare(left.key, right.key)
@@ -128,7 +108,7 @@ func (c *durationCollector) visitComparisons(readCounts countReader, visit func(
 }
 
 func (c *durationCollector) compareBatch(
-	batch []durationEntry, readCounts countReader, visit func(*durationComparison) error,
+	batch []durationEntry, readCounts countReader, visit func(*registry.FlowDurations) error,
 ) error {
 	keys := make([]registry.RecordKey, len(batch))
 	for index, entry := range batch {
@@ -139,13 +119,63 @@ func (c *durationCollector) compareBatch(
 		return err
 	}
 	for flow := range iterateFlows(batch) {
-		comparison := new(durationComparison)
+		comparison := new(registry.FlowDurations)
 		for index, entry := range flow {
-			comparison.addRecord(records[index], c.isCurrent(int(entry.bucketIndex)))
+			comparison.AddRecord(records[index], c.isCurrent(int(entry.bucketIndex)))
 		}
 		records = records[len(flow):]
 		if err := visit(comparison); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) hasBands(starts []model.Time) bool {
+	return slices.ContainsFunc(starts, func(start model.Time) bool {
+		return len(r.State.Identity.GetRules(start).DurationThresholds) > 0
+	})
+}
+
+// scanDurations passes the durations of each flow of buckets that matches labels and can show a shift to visit.
+func (r *reader) scanDurations(
+	ctx context.Context, buckets registry.ComparedBuckets, labels *shape.Filter,
+	visit func(*registry.FlowDurations) error,
+) error {
+	collector := &durationCollector{
+		starts: slices.Concat(buckets.Current, buckets.Baseline), currentCount: len(buckets.Current),
+	}
+	if err := r.fillCollector(ctx, collector, labels); err != nil {
+		return err
+	}
+	defer r.FreeMemory(query.PageMemory)
+	if err := r.RetainMemory(ctx, query.PageMemory); err != nil {
+		return err
+	}
+	readCounts := func(keys []registry.RecordKey) ([]*registry.Record, error) {
+		defer r.RecordProgress()
+		r.Gate.YieldToRequests()
+		return r.LookUpRecords(ctx, keys, registry.CountsOnly)
+	}
+	return collector.visitComparisons(readCounts, visit)
+}
+
+// fillCollector scans each bucket of collector.
+func (r *reader) fillCollector(ctx context.Context, collector *durationCollector, labels *shape.Filter) error {
+	hasBands := r.hasBands(collector.starts)
+	aliases := records.BandAliases{}
+	for index := 0; index < len(collector.starts); index++ {
+		unaliased, err := r.collectDurations(ctx, collector, labels, aliases, index, hasBands)
+		for _, key := range unaliased {
+			if _, hasAlias := aliases[key.Fingerprint]; !hasAlias && err == nil {
+				err = r.AddBandAliases(ctx, aliases, key)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if len(unaliased) > 0 { // The new aliases can apply to any record so far.
+			collector.entries, index = collector.entries[:0], -1
 		}
 	}
 	return nil
@@ -159,7 +189,7 @@ func (r *reader) collectDurations(
 	hasBands bool,
 ) (unaliased []registry.RecordKey, _ error) {
 	start := collector.starts[bucketIndex]
-	recordQuery := registry.RecordQuery{Bucket: start, MinTraceCount: minComparedCount}
+	recordQuery := registry.RecordQuery{Bucket: start, MinTraceCount: trend.MinRecordTraceCount}
 	if !collector.isCurrent(bucketIndex) {
 		labels = new(shape.Filter) // A flow without a record in the current range is not compared.
 	}
@@ -202,7 +232,7 @@ func (r *reader) hashRecords(
 	var decoder shape.Decoder
 	var hasher shape.Hasher
 	for _, record := range page {
-		if record.Counts.TraceCount < minComparedCount || !record.IsAnnounced() {
+		if record.Counts.TraceCount < trend.MinRecordTraceCount || !record.IsAnnounced() {
 			continue
 		}
 		key := record.Key.Fingerprint.GetLeadingBits() // Consecutive keys are then adjacent in their shard.

@@ -6,12 +6,36 @@ import "flowdedup/internal/platform/model"
 type ShiftedFlow struct {
 	// Flow is the record with the most traces in the range.
 	Flow
-	// Percentile is 50, or 90 if only that has shifted. Ratio is its estimate in the range over that in the baseline.
+	// Percentile is the first of 50, 90 and 99 that has shifted. Ratio is its estimate in the range over that in the
+	// baseline.
 	Percentile int     `json:"percentile"`
 	Ratio      float64 `json:"ratio"`
 	// Duration and BaselineDuration cover all duration bands of the flow.
 	Duration         Histogram `json:"duration"`
 	BaselineDuration Histogram `json:"baseline_duration"`
+}
+
+// SurgedFlow is a known flow whose failing traces are a larger share of its root operation than in the baseline. Both
+// shares cover the same buckets as a ShiftedFlow.
+type SurgedFlow struct {
+	// Flow is the record with the most traces in the range.
+	Flow
+	Failures         FailureShare `json:"failures"`
+	BaselineFailures FailureShare `json:"baseline_failures"`
+}
+
+// FailureShare is Count, a flow's traces with an error, over OperationTraceCount, those of all flows with its root's
+// service and name.
+type FailureShare struct {
+	Count               uint64  `json:"count"`
+	OperationTraceCount uint64  `json:"operation_trace_count"`
+	Share               float64 `json:"share"`
+}
+
+// ServiceVersion is the resource attribute service.version of a service's spans.
+type ServiceVersion struct {
+	Service string `json:"service"`
+	Version string `json:"version"`
 }
 
 // Cause is what a group of new flows has, and no flow of the baseline.

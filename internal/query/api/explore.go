@@ -47,6 +47,8 @@ type Changes struct {
 	Causes       []Cause       `json:"causes"`
 	ShiftedCount int           `json:"shifted_count"`
 	Shifted      []ShiftedFlow `json:"shifted"`
+	SurgeCount   int           `json:"surge_count"`
+	Surges       []SurgedFlow  `json:"surges"`
 	// Subsets lists the flows that would be in New, but whose first record has Flow.SubsetOf.
 	SubsetCount int          `json:"subset_count"`
 	Subsets     []SubsetFlow `json:"subsets"`
@@ -66,6 +68,8 @@ type ChangedFlow struct {
 	BucketCount int `json:"bucket_count"`
 	// FirstArrival is as in FlowHistory.
 	FirstArrival *time.Time `json:"first_arrival"`
+	// ServiceVersions has up to 20 versions from the representative. A vanished flow has none.
+	ServiceVersions []ServiceVersion `json:"service_versions"`
 }
 
 // Difference is the response of GET /api/v1/flows/{fingerprint}/difference.

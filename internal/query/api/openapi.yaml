@@ -148,10 +148,10 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 100}}
         - {name: offset, in: query, description: Applies to each list., schema: {type: integer, minimum: 0}}
         - {name: service, in: query, description: Only flows with a span of this service., schema: {type: string}}
-        - {name: brief, in: query, description: Leaves shifted and causes empty., schema: {type: boolean}}
+        - {name: brief, in: query, description: "Leaves shifted, surges, causes and service_versions empty.", schema: {type: boolean}}
       responses:
         "200":
-          description: The new, subset, vanished and shifted flows, and the incomplete shapes with new labels.
+          description: The new, subset, vanished, surged and shifted flows, and the incomplete shapes with new labels.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/traces/{trace_id}:
@@ -626,7 +626,7 @@ components:
           items: {$ref: "#/components/schemas/Time"}
     Changes:
       type: object
-      required: [identity_changed, causes, shifted_count, shifted,
+      required: [identity_changed, causes, shifted_count, shifted, surge_count, surges,
         from, to, baseline_from, baseline_to, final, has_sealed_bucket, new_count, vanished_count, new,
         vanished, subset_count, subsets, unjudged_count, new_incomplete_count, new_incomplete, other_incomplete_count]
       properties:
@@ -653,12 +653,39 @@ components:
         causes: {type: array, items: {$ref: "#/components/schemas/Cause"}}
         shifted_count: {type: integer}
         shifted: {type: array, items: {$ref: "#/components/schemas/ShiftedFlow"}}
+        surge_count: {type: integer}
+        surges: {type: array, items: {$ref: "#/components/schemas/SurgedFlow"}}
+    SurgedFlow:
+      type: object
+      description: A known flow whose failing traces are a larger share of its root operation than in the baseline.
+      allOf: [{$ref: "#/components/schemas/Flow"}]
+      required: [failures, baseline_failures]
+      properties:
+        failures: {$ref: "#/components/schemas/FailureShare"}
+        baseline_failures: {$ref: "#/components/schemas/FailureShare"}
+    FailureShare:
+      type: object
+      required: [count, operation_trace_count, share]
+      properties:
+        count: {type: integer, format: int64, description: The flow's traces with an error.}
+        operation_trace_count: {type: integer, format: int64, description: The traces of all flows with its root's service and name.}
+        share: {type: number}
     ChangedFlow:
       type: object
       allOf: [{$ref: "#/components/schemas/Flow"}]
-      required: [bucket_count, first_arrival]
+      required: [bucket_count, first_arrival, service_versions]
       properties:
         first_arrival: *first_arrival
+        service_versions:
+          type: array
+          maxItems: 20
+          description: The values of service.version in the representative. Empty for a vanished flow.
+          items:
+            type: object
+            required: [service, version]
+            properties:
+              service: {type: string}
+              version: {type: string}
         bucket_count: {type: integer}
     SubsetFlow:
       type: object
@@ -690,7 +717,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Flow"}]
       required: [percentile, ratio, duration, baseline_duration]
       properties:
-        percentile: {type: integer, enum: [50, 90]}
+        percentile: {type: integer, enum: [50, 90, 99]}
         ratio: {type: number, description: The percentile's estimate in the range over that in the baseline.}
         duration: {$ref: "#/components/schemas/Histogram"}
         baseline_duration: {$ref: "#/components/schemas/Histogram"}

@@ -24,6 +24,7 @@ func (p *Printer) PrintChanges(changes *api.Changes) {
 	if changes.MayHaveLostSpans {
 		p.Printf("Some of these buckets may have lost spans, which can make flows new or vanished.")
 	}
+	p.printSurges(changes)
 	p.printCauses(changes)
 	p.printChangedFlows("New", changes.NewCount, changes.New)
 	p.printSubsets(changes)
@@ -45,14 +46,37 @@ func (p *Printer) printChangedFlows(kind string, totalCount int, flows []api.Cha
 	p.PrintRow()
 	p.Printf("%s flows: %d", kind, totalCount)
 	if totalCount > 0 {
-		p.PrintRow("FINGERPRINT", "FIRST SEEN", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION")
+		p.PrintRow("FINGERPRINT", "FIRST SEEN", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION",
+			"VERSIONS")
 	}
 	for _, flow := range flows {
 		p.PrintRow(flow.Fingerprint, formatFirstSeen(flow.FirstSeen, flow.FirstArrival), flow.BucketCount,
 			api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
-			shortenText(flow.RootService), shortenText(flow.RootName))
+			shortenText(flow.RootService), shortenText(flow.RootName), formatVersions(flow.ServiceVersions))
 	}
 }
+
+func formatVersions(versions []api.ServiceVersion) string {
+	texts := make([]string, len(versions))
+	for index, version := range versions {
+		texts[index] = version.Service + " " + version.Version
+	}
+	return cmp.Or(shortenText(strings.Join(texts, ", ")), "-")
+}
+
+func (p *Printer) printSurges(changes *api.Changes) {
+	p.PrintRow()
+	p.Printf("Known failures that have surged: %d", changes.SurgeCount)
+	if changes.SurgeCount > 0 {
+		p.PrintRow("FINGERPRINT", "SHARE BEFORE", "SHARE", "FAILURES", "OF TRACES", "SERVICE", "OPERATION")
+	}
+	for _, flow := range changes.Surges {
+		p.PrintRow(flow.Fingerprint, formatShare(flow.BaselineFailures), formatShare(flow.Failures), flow.Failures.Count,
+			flow.Failures.OperationTraceCount, shortenText(flow.RootService), shortenText(flow.RootName))
+	}
+}
+
+func formatShare(failures api.FailureShare) string { return fmt.Sprintf("%.3g%%", 100*failures.Share) }
 
 func (p *Printer) printSubsets(changes *api.Changes) {
 	p.PrintRow()

@@ -9,7 +9,6 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
-	"flowdedup/internal/shape"
 )
 
 // prefixPattern matches an abbreviated fingerprint in lower case. Its first 8 digits determine the shard.
@@ -51,17 +50,4 @@ func selectFingerprint(candidates []model.Fingerprint, prefix string) (model.Fin
 	}
 	return model.Fingerprint{}, query.NewError(http.StatusBadRequest,
 		"%d fingerprints start with %s, such as %s and %s; give more digits", len(matches), prefix, matches[0], matches[1])
-}
-
-// removeFingerprintWords returns filter without the words that abbreviate fingerprint. It does not modify filter.
-func removeFingerprintWords(filter *shape.Filter, fingerprint model.Fingerprint) *shape.Filter {
-	isAbbreviation := func(word string) bool {
-		return prefixPattern.MatchString(word) && strings.HasPrefix(fingerprint.String(), word)
-	}
-	if !slices.ContainsFunc(filter.Words, isAbbreviation) {
-		return filter
-	}
-	remaining := *filter
-	remaining.Words = slices.DeleteFunc(slices.Clone(filter.Words), isAbbreviation)
-	return &remaining
 }

@@ -18,13 +18,13 @@ type ShapedFlow struct {
 	Presence
 }
 
-// newShapeSource returns the selected flows that have a record in buckets. Its cost depends on the number of distinct
-// flows, not on the number of buckets.
+// newShapeSource returns the selected flows of flowSource that have a record in buckets. Its cost depends on the number
+// of distinct flows, not on the number of buckets.
 func (r *Reader) newShapeSource(
-	buckets model.TimeRange, isSelected func(*registry.Flow) bool,
+	flowSource query.PageSource[registry.Flow], buckets model.TimeRange, isSelected func(*registry.Flow) bool,
 ) query.PageSource[ShapedFlow] {
 	return func(ctx context.Context, shard model.Shard, emit func([]ShapedFlow) error) error {
-		return r.Registry.VisitFlowsWithShapes(ctx, shard, func(flows []registry.Flow) error {
+		return flowSource(ctx, shard, func(flows []registry.Flow) error {
 			for batch := range slices.Chunk(flows, 2*LookupBatchSize) {
 				page, err := r.listShapedFlows(ctx, batch, buckets, isSelected)
 				if err == nil {
@@ -52,7 +52,7 @@ func (r *Reader) listShapedFlows(
 			continue
 		}
 		// The records of one flow can differ in their ignored spans.
-		if flow.Shape == nil || hasIgnoreRule(r.State.Identity.GetRules(flow.Newest.Bucket)) {
+		if flow.Shape == nil || r.State.Identity.GetRules(flow.Newest.Bucket).HasIgnoreRule() {
 			missingKeys, missingIndexes = append(missingKeys, flow.Newest), append(missingIndexes, len(page))
 		}
 		page = append(page, flow)
@@ -76,12 +76,14 @@ func ScanShapes[Item any](
 	ctx context.Context, r *Reader, buckets model.TimeRange,
 	convert func(context.Context, DecodedFlows) ([]Item, error), visit func(Item) error,
 ) error {
-	return ScanSelectedShapes(ctx, r, buckets, func(*registry.Flow) bool { return true }, convert, visit)
+	selectAny := func(*registry.Flow) bool { return true }
+	return ScanSelectedShapes(ctx, r, r.Registry.VisitFlowsWithShapes, buckets, selectAny, convert, visit)
 }
 
-// ScanSelectedShapes is ScanShapes for some flows. isSelected runs on the goroutines of the shards.
+// ScanSelectedShapes is ScanShapes for some flows of flowSource. isSelected runs on the goroutines of the shards.
 func ScanSelectedShapes[Item any](
-	ctx context.Context, r *Reader, buckets model.TimeRange, isSelected func(*registry.Flow) bool,
+	ctx context.Context, r *Reader, flowSource query.PageSource[registry.Flow], buckets model.TimeRange,
+	isSelected func(*registry.Flow) bool,
 	convert func(context.Context, DecodedFlows) ([]Item, error), visit func(Item) error,
 ) error {
 	convertPage := func(ctx context.Context, page []ShapedFlow) ([]Item, error) {
@@ -99,6 +101,6 @@ func ScanSelectedShapes[Item any](
 		})
 		return items, cmp.Or(decodeError, err)
 	}
-	source := query.ConvertPages(r.newShapeSource(buckets, isSelected), convertPage)
+	source := query.ConvertPages(r.newShapeSource(flowSource, buckets, isSelected), convertPage)
 	return query.ScanShards(ctx, &r.Request, query.UnorderedScan, source, visit)
 }

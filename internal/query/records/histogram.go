@@ -1,28 +1,12 @@
 package records
 
 import (
-	"math"
 	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
 )
-
-// GetQuantileBounds returns the bounds of the bin that contains quantile, or zeros for an empty histogram.
-func GetQuantileBounds(histogram model.Histogram, quantile float64) (from, to time.Duration) {
-	count := histogram.GetCount()
-	if count == 0 {
-		return 0, 0
-	}
-	return histogram.GetRankBounds(min(max(uint64(math.Ceil(quantile*float64(count))), 1), count))
-}
-
-// getQuantile returns an upper bound of quantile, or zero for an empty histogram.
-func getQuantile(histogram model.Histogram, quantile float64) time.Duration {
-	_, to := GetQuantileBounds(histogram, quantile)
-	return to
-}
 
 // ConvertHistogram describes durations that are at most maxDuration.
 func ConvertHistogram(histogram model.Histogram, maxDuration time.Duration) api.Histogram {
@@ -37,7 +21,7 @@ func ConvertHistogram(histogram model.Histogram, maxDuration time.Duration) api.
 		return converted
 	}
 	estimateQuantile := func(quantile float64) (*float64, *api.Bounds) {
-		from, to := GetQuantileBounds(histogram, quantile)
+		from, to := histogram.GetQuantileBounds(quantile)
 		from, to = min(from, maxDuration), min(to, maxDuration)
 		midpoint := query.ConvertToSeconds(from + (to-from)/2)
 		return &midpoint, &api.Bounds{query.ConvertToSeconds(from), query.ConvertToSeconds(to)}

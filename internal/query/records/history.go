@@ -14,19 +14,11 @@ import (
 )
 
 // Presence describes a flow within a range of buckets.
-type Presence struct {
-	// Newest is valid if BucketCount is not zero.
-	Newest      registry.RecordKey
-	BucketCount int
-}
+type Presence = registry.FlowPresence
 
 // GetPresence returns the presence of flow in buckets.
 func (r *Reader) GetPresence(flow *registry.Flow, buckets model.TimeRange) Presence {
-	length, end := flow.Runs.MeasureOverlap(buckets)
-	return Presence{
-		Newest:      registry.RecordKey{Bucket: end.Add(-r.State.Settings.Bucket), Fingerprint: flow.Fingerprint},
-		BucketCount: int(length / r.State.Settings.Bucket),
-	}
+	return flow.GetPresence(buckets, r.State.Settings.Bucket)
 }
 
 // ListKeysNewestFirst yields the keys of the records of flow in buckets.

@@ -177,13 +177,14 @@ func describeLateCount(count *model.LateCount, settings model.Settings) *api.Lat
 	getWindow := func(lateness time.Duration) api.Duration {
 		return api.Duration((settings.Window + min(lateness, count.MaxLateness)).Truncate(time.Second) + time.Second)
 	}
+	_, p99Lateness := count.Lateness.GetQuantileBounds(0.99)
 	return &api.LateSpans{
 		Service:            count.Service,
 		Count:              count.SpanCount,
 		ErrorCount:         count.ErrorCount,
 		Lateness:           ConvertHistogram(count.Lateness, count.MaxLateness),
 		MaxLatenessSeconds: query.ConvertToSeconds(count.MaxLateness),
-		WindowForP99:       getWindow(getQuantile(count.Lateness, 0.99)),
+		WindowForP99:       getWindow(p99Lateness),
 		WindowForAll:       getWindow(count.MaxLateness),
 		IsBeyondLookback:   count.MaxLateness >= settings.Lookback,
 		SampleTraceIDs:     query.EnsureNotNil(count.SampleTraceIDs),

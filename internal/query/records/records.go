@@ -66,16 +66,16 @@ func (r *Reader) streamSelection(
 	ctx context.Context, output *query.ResponseStream, detail registry.Detail, write func(*registry.Record) error,
 ) error {
 	selected := parseSelection(r.Parameters)
-	selected.newSince = r.State.Settings.GetBucket(selected.newSince).From
+	selected.NewSince = r.State.Settings.GetBucket(selected.NewSince).From
 	bucket, err := r.OpenBucket(ctx)
 	if err != nil {
 		return err
 	}
-	if err := checkTagKeys(selected.labels.Tags, r.State.Identity.GetRules(bucket).TagKeys); err != nil {
+	if err := checkTagKeys(selected.Labels.Tags, r.State.Identity.GetRules(bucket).TagKeys); err != nil {
 		return err
 	}
 	output.SetHeader("Content-Type", "application/x-ndjson")
-	if selected.getRank == nil {
+	if selected.Order == registry.ByFingerprint {
 		return r.visitUnsortedPage(ctx, registry.RecordQuery{Bucket: bucket, Detail: detail}, selected, write)
 	}
 	keys, matchCount, err := r.listSortedPage(ctx, bucket, selected)

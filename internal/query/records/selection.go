@@ -1,7 +1,6 @@
 package records
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -9,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -20,77 +20,57 @@ import (
 // LookupBatchSize is the number of records that are read by key at a time.
 const LookupBatchSize = 1024
 
+var ordersByName = map[string]registry.Order{
+	"": registry.ByFingerprint, "fingerprint": registry.ByFingerprint, "count": registry.ByTraceCount,
+	"rare": registry.ByRarity, "errors": registry.ByErrorCount, "slow": registry.BySlowness, "new": registry.ByFirstSeen,
+}
+
 // selection is the filter, order and page of a list of records.
 type selection struct {
-	labels                                 shape.Filter
-	isComplete, isNew, isSubset, hasErrors *bool
-	minCount, maxCount                     uint64
-	newSince                               model.Time
-	traceIDPrefix                          []byte
+	registry.Selection
 	// after, if set, excludes the fingerprints up to and including it.
 	after *model.Fingerprint
-	// getRank is nil for fingerprint order. Otherwise records are in descending order of rank.
-	getRank func(*registry.Record) int64
 	// limit is math.MaxInt if the request has none.
 	offset, limit int
 }
 
 func parseSelection(p *query.Parameters) *selection {
 	s := &selection{
-		labels: shape.Filter{
-			Service: p.GetText("service"), Operation: p.GetText("operation"),
-			Tags:  slices.DeleteFunc(p.Query["tag"], func(tag string) bool { return tag == "" }),
-			Words: strings.Fields(strings.ToLower(p.GetText("search"))),
+		Selection: registry.Selection{
+			Labels: shape.Filter{
+				Service: p.GetText("service"), Operation: p.GetText("operation"),
+				Tags:  slices.DeleteFunc(p.Query["tag"], func(tag string) bool { return tag == "" }),
+				Words: strings.Fields(strings.ToLower(p.GetText("search"))),
+			},
+			IsComplete: p.GetBool("complete"), IsNew: p.GetBool("new"), IsSubset: p.GetBool("subset"),
+			HasErrors: p.GetBool("errors"),
+			MinCount:  uint64(p.GetCount("min_count", 0)), MaxCount: uint64(p.GetCount("max_count", math.MaxInt)),
+			NewSince: p.GetTime("new_since", 0),
 		},
-		isComplete: p.GetBool("complete"), isNew: p.GetBool("new"), isSubset: p.GetBool("subset"),
-		hasErrors: p.GetBool("errors"),
-		minCount:  uint64(p.GetCount("min_count", 0)), maxCount: uint64(p.GetCount("max_count", math.MaxInt)),
-		newSince: p.GetTime("new_since", 0),
-		offset:   p.GetCount("offset", 0), limit: cmp.Or(p.GetCount("limit", 0), math.MaxInt),
+		offset: p.GetCount("offset", 0), limit: cmp.Or(p.GetCount("limit", 0), math.MaxInt),
 	}
 	prefix := p.GetText("trace_id_prefix")
 	var err error
-	if s.traceIDPrefix, err = hex.DecodeString(prefix); err != nil || len(s.traceIDPrefix) > len(model.TraceID{}) {
+	if s.TraceIDPrefix, err = hex.DecodeString(prefix); err != nil || len(s.TraceIDPrefix) > len(model.TraceID{}) {
 		p.RejectRequest("trace_id_prefix %.80q is not an even number of at most 32 hex digits", prefix)
 	}
 	if after := new(model.Fingerprint); p.ReadValue("after", after) {
 		s.after = after
 	}
-	switch order := p.GetText("sort"); order {
-	case "", "fingerprint":
-	case "count":
-		s.getRank = func(record *registry.Record) int64 { return int64(record.Counts.TraceCount) }
-	case "rare":
-		s.getRank = func(record *registry.Record) int64 { return -int64(record.Counts.TraceCount) }
-	case "errors":
-		s.getRank = func(record *registry.Record) int64 { return int64(record.Counts.ErrorCount) }
-	case "slow":
-		s.getRank = func(record *registry.Record) int64 { return int64(getQuantile(record.Counts.Durations, 0.99)) }
-	case "new":
-		s.getRank = func(record *registry.Record) int64 { return int64(record.FirstSeen) }
-	default:
-		p.RejectRequest("sort %.80q is not fingerprint, count, rare, errors, slow or new", order)
+	order, isKnown := ordersByName[p.GetText("sort")]
+	if !isKnown {
+		p.RejectRequest("sort %.80q is not fingerprint, count, rare, errors, slow or new", p.GetText("sort"))
 	}
-	if s.after != nil && s.getRank != nil {
+	s.Order = order
+	if s.after != nil && s.Order != registry.ByFingerprint {
 		p.RejectRequest("after requires sort=fingerprint; use offset with other orders")
 	}
 	return s
 }
 
 func (s *selection) hasFilter() bool {
-	return !s.labels.IsEmpty() || cmp.Or(s.isComplete, s.isNew, s.isSubset, s.hasErrors) != nil ||
-		s.minCount > 0 || s.maxCount < math.MaxInt || s.newSince != 0 || len(s.traceIDPrefix) > 0
-}
-
-func matchesFlag(expected *bool, actual bool) bool { return expected == nil || *expected == actual }
-
-func (s *selection) matchesHeader(record *registry.Record) bool {
-	return matchesFlag(s.isComplete, record.IsComplete) &&
-		matchesFlag(s.isSubset, record.Novelty == registry.SubsetFlow) &&
-		matchesFlag(s.hasErrors, record.Counts.ErrorCount > 0) &&
-		s.minCount <= record.Counts.TraceCount && record.Counts.TraceCount <= s.maxCount &&
-		bytes.HasPrefix(record.Representative.ID[:], s.traceIDPrefix) &&
-		(s.after == nil || *s.after != record.Key.Fingerprint)
+	return !s.Labels.IsEmpty() || cmp.Or(s.IsComplete, s.IsNew, s.IsSubset, s.HasErrors) != nil ||
+		s.MinCount > 0 || s.MaxCount < math.MaxInt || s.NewSince != 0 || len(s.TraceIDPrefix) > 0
 }
 
 // MatchLabels applies filter to the encoded shape of the record at key. It reads the representative if the shape
@@ -98,7 +78,7 @@ func (s *selection) matchesHeader(record *registry.Record) bool {
 func (r *Reader) MatchLabels(
 	ctx context.Context, filter *shape.Filter, key registry.RecordKey, encoded []byte,
 ) (bool, error) {
-	filter = removeFingerprintWords(filter, key.Fingerprint)
+	filter = filter.RemoveFingerprint(key.Fingerprint)
 	if filter.IsEmpty() {
 		return true, nil
 	}
@@ -147,30 +127,22 @@ func (r *Reader) NewRecordSource(recordQuery registry.RecordQuery) query.PageSou
 	}
 }
 
-// scanMatches is ScanBucket for the records that pass the filters of s.
-func (r *Reader) scanMatches(
-	ctx context.Context, recordQuery registry.RecordQuery, s *selection, visit func(*registry.Record) error,
-) error {
-	recordQuery.MinTraceCount, recordQuery.TraceIDPrefix = s.minCount, s.traceIDPrefix
-	return r.ScanBucket(ctx, recordQuery, func(record *registry.Record) error {
-		if !s.matchesHeader(record) {
-			return nil
+// matchRecord applies the filters of s.
+func (r *Reader) matchRecord(ctx context.Context, s *selection, record *registry.Record) (bool, error) {
+	if !s.MatchesHeader(record) || s.after != nil && *s.after == record.Key.Fingerprint {
+		return false, nil
+	}
+	if s.NewSince != 0 {
+		if isNew, err := r.isNewSince(ctx, record, s.NewSince); err != nil || !isNew {
+			return false, err
 		}
-		if s.newSince != 0 {
-			if isNew, err := r.isNewSince(ctx, record, s.newSince); err != nil || !isNew {
-				return err
-			}
+	}
+	if s.IsNew != nil {
+		if isNew, err := r.isNew(ctx, record); err != nil || isNew != *s.IsNew {
+			return false, err
 		}
-		if s.isNew != nil {
-			if isNew, err := r.isNew(ctx, record); err != nil || isNew != *s.isNew {
-				return err
-			}
-		}
-		if isMatch, err := r.MatchLabels(ctx, &s.labels, record.Key, record.Shape); !isMatch {
-			return err
-		}
-		return visit(record)
-	})
+	}
+	return r.MatchLabels(ctx, &s.Labels, record.Key, record.Shape)
 }
 
 // visitUnsortedPage passes the page of s to visit, in fingerprint order.
@@ -185,7 +157,11 @@ func (r *Reader) visitUnsortedPage(
 		recordQuery.FirstPageSize = 1 + s.limit/query.ScanConcurrency
 	}
 	position := -s.offset
-	return r.scanMatches(ctx, recordQuery, s, func(record *registry.Record) error {
+	recordQuery.MinTraceCount, recordQuery.TraceIDPrefix = s.MinCount, s.TraceIDPrefix
+	return r.ScanBucket(ctx, recordQuery, func(record *registry.Record) error {
+		if isMatch, err := r.matchRecord(ctx, s, record); !isMatch {
+			return err
+		}
 		position++
 		if position <= 0 {
 			return nil
@@ -201,31 +177,38 @@ func (r *Reader) visitUnsortedPage(
 func (r *Reader) listSortedPage(
 	ctx context.Context, bucket model.Time, s *selection,
 ) (keys []registry.RecordKey, matchCount int, err error) {
-	type match struct {
-		rank        int64
-		fingerprint model.Fingerprint
-	}
 	limit := s.offset + min(s.limit, math.MaxInt-s.offset)
-	matches := query.TopList[match]{Limit: limit, Compare: func(left, right match) int {
-		if left.rank != right.rank {
-			return cmp.Compare(right.rank, left.rank)
-		}
-		return left.fingerprint.Compare(right.fingerprint)
-	}}
-	recordQuery := registry.RecordQuery{Bucket: bucket}
-	if s.labels.IsEmpty() {
+	matches := query.TopList[registry.RankedFlow]{Limit: limit, Compare: registry.CompareRanks}
+	recordQuery := registry.RecordQuery{Bucket: bucket, MinTraceCount: s.MinCount, TraceIDPrefix: s.TraceIDPrefix}
+	if s.Labels.IsEmpty() {
 		recordQuery.Detail = registry.WithoutShape
 	}
-	err = r.scanMatches(ctx, recordQuery, s, func(record *registry.Record) error {
-		return matches.AddItem(ctx, &r.RequestMemory, match{rank: s.getRank(record), fingerprint: record.Key.Fingerprint})
+	source := r.NewRecordSource(recordQuery)
+	var omittedCount atomic.Int64
+	if limit <= registry.MaxTopLimit {
+		// The shards' goroutines encode this copy, while matchRecord changes the buffers of s.Labels.
+		shared := s.Selection
+		source = func(ctx context.Context, shard model.Shard, emit func([]*registry.Record) error) error {
+			count, err := r.Registry.VisitTopRecords(ctx, shard, recordQuery, &shared, limit, emit)
+			omittedCount.Add(int64(count))
+			return err
+		}
+	}
+	err = query.ScanShards(ctx, &r.Request, query.UnorderedScan, source, func(record *registry.Record) error {
+		if isMatch, err := r.matchRecord(ctx, s, record); !isMatch {
+			return err
+		}
+		match := registry.RankedFlow{Rank: s.Order.GetRank(record), Fingerprint: record.Key.Fingerprint}
+		return matches.AddItem(ctx, &r.RequestMemory, match)
 	})
 	if err != nil {
 		return nil, 0, err
 	}
-	for _, match := range matches.ListItems()[min(s.offset, matches.Count):] {
-		keys = append(keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.fingerprint})
+	ranked := matches.ListItems()
+	for _, match := range ranked[min(s.offset, len(ranked)):] {
+		keys = append(keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.Fingerprint})
 	}
-	return keys, matches.Count, nil
+	return keys, matches.Count + int(omittedCount.Load()), r.ConfirmRetained(ctx, bucket)
 }
 
 // VisitKeys passes the record of each of keys, which were stored when they were listed, to visit.

@@ -3,7 +3,6 @@ package records
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"flowdedup/internal/otlp"
@@ -24,14 +23,9 @@ const (
 	describedSpanMemory = 512
 )
 
-func hasIgnoreRule(rules *model.IdentityRules) bool {
-	return slices.ContainsFunc(rules.NameRules, func(rule model.NameRule) bool { return rule.IsIgnored })
-}
-
 // omitsLabels reports whether stored, the shape of a record of bucket, may lack a label of its representative.
 func (r *Reader) omitsLabels(stored *shape.Shape, bucket model.Time) bool {
-	return stored.IsTruncated() || stored.HasCutString() ||
-		stored.IgnoredCount > 0 && hasIgnoreRule(r.State.Identity.GetRules(bucket))
+	return stored.MayOmitLabels(r.State.Identity.GetRules(bucket).HasIgnoreRule())
 }
 
 // visitWholeShapes passes the shape of the representative of each of keys, which are in one shard, to visit. It has

@@ -35,10 +35,21 @@ func (c *Client) IsAffectedByLoss(bucket model.Time) bool {
 func visitPages[Item any](
 	ctx context.Context, c *Client, m method[scan, page[Item]], shard model.Shard, rows scan, visit func([]Item) error,
 ) error {
+	return visitWholePages(ctx, c, m, shard, rows, func(result page[Item]) error {
+		if len(result.Items) == 0 {
+			return nil
+		}
+		return visit(result.Items)
+	})
+}
+
+func visitWholePages[Item any](
+	ctx context.Context, c *Client, m method[scan, page[Item]], shard model.Shard, rows scan, visit func(page[Item]) error,
+) error {
 	for len(rows.Lower) > 0 {
 		result, err := callShard(ctx, c, m, shard, rows)
-		if err == nil && len(result.Items) > 0 {
-			err = visit(result.Items)
+		if err == nil {
+			err = visit(result)
 		}
 		if err != nil {
 			return err
@@ -53,28 +64,30 @@ func visitPages[Item any](
 func (c *Client) VisitRecords(
 	ctx context.Context, shard model.Shard, query RecordQuery, visit func([]*Record) error,
 ) error {
-	return visitPages(ctx, c, listRecordsMethod, shard, scan{
-		Lower:    newKey(headerTable).addTime(query.Bucket).addID(query.From),
-		Upper:    newKey(headerTable).addTime(query.Bucket + 1),
-		PageSize: query.FirstPageSize,
-		Detail:   query.Detail, MinTraceCount: query.MinTraceCount, TraceIDPrefix: query.TraceIDPrefix,
-	}, visit)
+	return visitPages(ctx, c, listRecordsMethod, shard, query.newScan(), visit)
+}
+
+func (q RecordQuery) newScan() scan {
+	return scan{
+		Lower: newKey(headerTable).addTime(q.Bucket).addID(q.From), Upper: newKey(headerTable).addTime(q.Bucket + 1),
+		PageSize: q.FirstPageSize, Detail: q.Detail, MinTraceCount: q.MinTraceCount, TraceIDPrefix: q.TraceIDPrefix,
+	}
 }
 
 // VisitFlows passes the flows of shard to visit, in pages, in fingerprint order.
 func (c *Client) VisitFlows(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
-	return c.visitFlowRows(ctx, shard, newKey(flowTable), false, visit)
+	return c.visitFlowRows(ctx, shard, newFlowScan(newKey(flowTable), false), visit)
 }
 
 // VisitFlowsWithShapes is VisitFlows with the Shape of those flows for which the flow table has one.
 func (c *Client) VisitFlowsWithShapes(ctx context.Context, shard model.Shard, visit func([]Flow) error) error {
-	return c.visitFlowRows(ctx, shard, newKey(flowTable), true, visit)
+	return c.visitFlowRows(ctx, shard, newFlowScan(newKey(flowTable), true), visit)
 }
 
 // GetFlow returns the flow with fingerprint, or nil if no retained bucket has it.
 func (c *Client) GetFlow(ctx context.Context, fingerprint model.Fingerprint) (flow *Flow, err error) {
 	shard := fingerprint.GetShard(len(c.shards))
-	err = c.visitFlowRows(ctx, shard, newKey(flowTable).addID(fingerprint), false, func(flows []Flow) error {
+	err = c.visitFlowRows(ctx, shard, newFlowScan(newKey(flowTable).addID(fingerprint), false), func(flows []Flow) error {
 		flow = &flows[0]
 		return nil
 	})
@@ -87,7 +100,7 @@ func (c *Client) ListFingerprints(
 	ctx context.Context, prefix model.Fingerprint, size int,
 ) (fingerprints []model.Fingerprint, err error) {
 	rows := append(newKey(flowTable), prefix[:size]...)
-	err = c.visitFlowRows(ctx, prefix.GetShard(len(c.shards)), rows, false, func(flows []Flow) error {
+	err = c.visitFlowRows(ctx, prefix.GetShard(len(c.shards)), newFlowScan(rows, false), func(flows []Flow) error {
 		for _, flow := range flows {
 			fingerprints = append(fingerprints, flow.Fingerprint)
 		}
@@ -96,10 +109,11 @@ func (c *Client) ListFingerprints(
 	return fingerprints, err
 }
 
-func (c *Client) visitFlowRows(
-	ctx context.Context, shard model.Shard, prefix key, withShapes bool, visit func([]Flow) error,
-) error {
-	rows := scan{Lower: prefix, Upper: prefix.getEnd(), AcceptsEntries: true, WithShapes: withShapes}
+func newFlowScan(prefix key, withShapes bool) scan {
+	return scan{Lower: prefix, Upper: prefix.getEnd(), AcceptsEntries: true, WithShapes: withShapes}
+}
+
+func (c *Client) visitFlowRows(ctx context.Context, shard model.Shard, rows scan, visit func([]Flow) error) error {
 	return visitPages(ctx, c, listFlowsMethod, shard, rows, func(items []flowPage) error {
 		flows, err := items[0].decodeFlows()
 		if len(flows) == 0 {

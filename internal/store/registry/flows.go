@@ -311,6 +311,9 @@ type flowPage struct {
 
 // listFlows returns a page with one item.
 func (s *Snapshot) listFlows(rows scan) page[flowPage] {
+	if rows.Nearest != nil {
+		return s.listNearestFlow(rows)
+	}
 	var item flowPage
 	s.cache.omitsShapes = !rows.WithShapes
 	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (struct{}, int) {

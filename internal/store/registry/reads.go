@@ -54,6 +54,9 @@ func readPage[Item any](
 }
 
 func (s *Snapshot) listRecords(rows scan) page[*Record] {
+	if rows.Top != nil {
+		return s.listTopRecords(rows)
+	}
 	result := readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (*Record, int) {
 		record := &Record{Key: rowKey.readRecord(), Header: value.readHeader()}
 		if !bytes.HasPrefix(record.Representative.ID[:], rows.TraceIDPrefix) {
@@ -104,7 +107,10 @@ func (s *Snapshot) getRecords(selection recordSelection) []*Record {
 			}
 		}
 	}
-	if s.readContents(stored); selection.Detail != WithoutCounts {
+	if selection.Detail != WithoutShape {
+		s.readContents(stored)
+	}
+	if selection.Detail != WithoutCounts {
 		s.lookUpCounts(stored)
 	}
 	return records

@@ -52,6 +52,7 @@ func New(config Config) *Service {
 	handleRead(s, t, listRecordsMethod, (*Snapshot).listRecords)
 	handleRead(s, t, listFlowsMethod, (*Snapshot).listFlows)
 	handleRead(s, t, findFeaturesMethod, (*Snapshot).findFeatures)
+	handleRead(s, t, compareBucketsMethod, (*Snapshot).compareBuckets)
 	handleRead(s, t, listLateMethod, (*Snapshot).listLateCounts)
 	handleRead(s, t, hasLateMarkMethod, (*Snapshot).hasLateMark)
 	handleRead(s, t, listMembersMethod, (*Snapshot).listMembers)

@@ -8,6 +8,7 @@ import (
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/segment"
 )
 
@@ -34,6 +35,7 @@ type snapshotCache struct {
 	sharedList listEntryID
 	sharers    []sharer
 	lastSharer sharer
+	shapes     shape.Decoder
 	// The remaining fields are the state of combineFlows.
 	omitsShapes       bool
 	flowSum, flowPart Flow

@@ -89,7 +89,7 @@ type Detail int8
 const (
 	// CountsOnly lets Client.GetRecords leave Record.Header zero.
 	CountsOnly Detail = iota - 3
-	// WithoutShape lets Client.VisitRecords leave Record.Shape empty.
+	// WithoutShape lets a shard leave Record.Shape empty.
 	WithoutShape
 	// WithoutCounts leaves Record.Counts zero, and no Visit method reads them later.
 	WithoutCounts

@@ -1,8 +1,6 @@
 package registry
 
 import (
-	"slices"
-
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
@@ -17,9 +15,7 @@ func mayLackLabels(stored *shape.Shape, start model.Time, state *state.State) bo
 	if start >= state.Version5From {
 		return false
 	}
-	isIgnored := func(rule model.NameRule) bool { return rule.IsIgnored }
-	return stored.IsTruncated() ||
-		stored.IgnoredCount > 0 && slices.ContainsFunc(state.Identity.GetRules(start).NameRules, isIgnored)
+	return stored.IsTruncated() || stored.IgnoredCount > 0 && state.Identity.GetRules(start).HasIgnoreRule()
 }
 
 // completeShape returns the shape of header's representative as this build encodes it. That is stored for nearly all.

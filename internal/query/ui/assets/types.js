@@ -18,9 +18,13 @@
  * @typedef {Flow & {trace_count: number, superset_trace_count: number, missing_spans: SpanLabel[]}} SubsetFlow
  * @typedef {Flow & {new_spans: SpanLabel[]}} IncompleteShape
  * @typedef {Flow & {percentile: number, ratio: number, duration: Histogram, baseline_duration: Histogram}} ShiftedFlow
+ * @typedef {{count: number, operation_trace_count: number, share: number}} FailureShare
+ * @typedef {Flow & {failures: FailureShare, baseline_failures: FailureShare}} SurgedFlow
+ * @typedef {Flow & {service_versions: {service: string, version: string}[]}} ChangedFlow
  * @typedef {{kind: string, description: string, flow_count: number, trace_count: number, fingerprints: string[]}} Cause
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
- *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: Flow[], vanished: Flow[],
+ *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: ChangedFlow[],
+ *   vanished: ChangedFlow[], surge_count: number, surges: SurgedFlow[],
  *   subset_count: number, subsets: SubsetFlow[], unjudged_count: number, new_incomplete_count: number,
  *   new_incomplete: IncompleteShape[], other_incomplete_count: number, shifted_count: number, shifted: ShiftedFlow[],
  *   causes: Cause[], identity_changed: boolean, may_have_lost_spans: boolean}} Changes

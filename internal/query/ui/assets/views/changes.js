@@ -16,7 +16,7 @@ import { createDetailsColumn, createRootColumn, createTable, flowFigureColumns }
 
 /** @import {Child} from "../dom.js" */
 /** @import {Column} from "../tables.js" */
-/** @import {Cause, Changes, Flow, ShiftedFlow} from "../types.js" */
+/** @import {Cause, Changes, ChangedFlow, Flow, ShiftedFlow, SurgedFlow} from "../types.js" */
 
 const firstRowCount = 50;
 const maxRowCount = 50_000;
@@ -60,6 +60,26 @@ const shiftColumns = [
   { title: "p99 after", isNumber: true, render: (flow) => createPercentile(flow.duration, "p99") },
 ];
 
+/** @param {number} share */
+const formatShare = (share) => `${Number((100 * share).toPrecision(3))}%`;
+
+/** @type {Column<SurgedFlow>[]} */
+const surgeColumns = [
+  createRootColumn(),
+  { title: "Share before", isNumber: true, render: (flow) => formatShare(flow.baseline_failures.share) },
+  { title: "Share", isNumber: true, render: (flow) => createBadge("bad", formatShare(flow.failures.share)) },
+  { title: "Failures", isNumber: true, render: (flow) => formatCount(flow.failures.count) },
+  { title: "Operation's traces", isNumber: true, render: (flow) => formatCount(flow.failures.operation_trace_count) },
+  differenceColumn,
+];
+
+/** @type {Column<ChangedFlow>} */
+const versionColumn = {
+  title: "Versions",
+  render: (flow) => createElement("bdi.muted.wrapped",
+    flow.service_versions.map(({ service, version }) => `${service} ${version}`).join(", ")),
+};
+
 /** @param {Changes} changes @param {Record<string, string>} query */
 function describeRanges(changes, query) {
   const range = `From ${formatTime(changes.from)} UTC to ${query.to ? formatTime(changes.to) : "now"}`;
@@ -76,7 +96,7 @@ const createCauseCard = (causes) => causes.length > 0 && createCard("Causes of t
   causes.length > maxCauseCount &&
     createElement("p.muted", `Not shown: ${formatQuantity(causes.length - maxCauseCount, "smaller cause")}.`));
 
-/** Keeps one cause from filling the first screen. @param {Flow[]} flows @param {Map<string, string>} causes */
+/** Keeps one cause from filling the first screen. @param {ChangedFlow[]} flows @param {Map<string, string>} causes */
 function moveRepeatedCausesLast(flows, causes) {
   const groups = Map.groupBy(flows, ({ fingerprint }) => causes.get(fingerprint) ?? fingerprint);
   return [...groups.values()].map((group) => group[0]).concat([...groups.values()].flatMap((group) => group.slice(1)));
@@ -85,7 +105,7 @@ function moveRepeatedCausesLast(flows, causes) {
 /** @param {Changes} changes @param {(remainingCount: number) => Child} createMoreButton */
 function createListCards(changes, createMoreButton) {
   const causes = new Map(changes.causes.flatMap((cause) => cause.fingerprints.map((key) => [key, cause.description])));
-  /** @type {Column<Flow>[]} */
+  /** @type {Column<ChangedFlow>[]} */
   const flowColumns = [
     createRootColumn((flow) => causes.get(flow.fingerprint)),
     ...flowFigureColumns,
@@ -96,10 +116,15 @@ function createListCards(changes, createMoreButton) {
     note && createElement("p.muted", note), createTable(rows, "None.", columns), createMoreButton(count - rows.length));
   // A vanished flow's last record has a verdict if it was also its first.
   const vanished = changes.vanished.map((flow) => ({ ...flow, new: false, subset_of: undefined }));
+  const hasVersions = changes.new.some((flow) => flow.service_versions.length > 0);
   return [
+    changes.surge_count > 0 &&
+      createListCard(changes.surge_count === 1 ? "surging failure" : "surging failures", changes.surge_count,
+        changes.surges, surgeColumns),
     changes.shifted_count > 0 &&
       createListCard("slower or faster", changes.shifted_count, changes.shifted, shiftColumns),
-    createListCard("new", changes.new_count, moveRepeatedCausesLast(changes.new, causes), flowColumns),
+    createListCard("new", changes.new_count, moveRepeatedCausesLast(changes.new, causes),
+      hasVersions ? flowColumns.toSpliced(-1, 0, versionColumn) : flowColumns),
     createUnjudgedNote(changes),
     createListCard(changes.subset_count === 1 ? "subset" : "subsets", changes.subset_count, changes.subsets,
       [...subsetColumns, subsetDifferenceColumn], changes.subset_count > 0 ? subsetNote : ""),
@@ -135,7 +160,7 @@ export async function renderChanges(query) {
       /** @type {Changes} */
       const changes = await fetchJSON(["changes"], { ...query, limit: Math.min(limit, maxRowCount) });
       const matchCount = changes.new_count + changes.subset_count + changes.new_incomplete_count +
-        changes.vanished_count + changes.shifted_count;
+        changes.vanished_count + changes.shifted_count + changes.surge_count;
       return createElement("div.stack",
         describeRanges(changes, query),
         matchCount === 0 && await completeServiceName("changes", query),

@@ -1,0 +1,82 @@
+package trend
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/model"
+)
+
+// drawHistogram returns count log-normal durations whose logarithms have the standard deviation spread.
+func drawHistogram(random *rand.Rand, count int, median time.Duration, spread float64) (histogram model.Histogram) {
+	for range count {
+		histogram.Add(model.GetBinIndex(time.Duration(float64(median)*math.Exp(spread*random.NormFloat64()))), 1)
+	}
+	return histogram
+}
+
+func TestSamplesOfOneDistributionHaveNoShift(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20_000 {
+		count, spread := 1+random.IntN(200), 3*random.Float64()
+		comparison := Durations{
+			Current:  drawHistogram(random, count, time.Second, spread),
+			Baseline: drawHistogram(random, 1+random.IntN(200), time.Second, spread),
+		}
+		found, isShifted := comparison.FindShift()
+		require.False(t, isShifted, "ratio %v with %d samples and a spread of %v", found.Ratio, count, spread)
+	}
+}
+
+func TestShiftsOfTheMedianAndOfTheTailAreFound(t *testing.T) {
+	const median, spread = 40 * time.Millisecond, 0.3
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, factor := range []float64{0.5, 2} {
+		for range 200 {
+			comparison := Durations{
+				Current:  drawHistogram(random, 200, time.Duration(factor*float64(median)), spread),
+				Baseline: drawHistogram(random, 200, median, spread),
+			}
+			found, isShifted := comparison.FindShift()
+			require.True(t, isShifted)
+			require.InEpsilon(t, factor, found.Ratio, 0.2)
+		}
+	}
+	comparison := Durations{
+		Current: drawHistogram(random, 800, median, spread), Baseline: drawHistogram(random, 1000, median, spread),
+	}
+	comparison.Current.Merge(drawHistogram(random, 200, 10*median, spread))
+	found, _ := comparison.FindShift()
+	require.Equal(t, 90, found.Percentile)
+}
+
+func TestThreePercentOfSlowTracesShiftThe99thPercentile(t *testing.T) {
+	const median, spread = 40 * time.Millisecond, 0.3
+	random := rand.New(rand.NewPCG(9, 10))
+	for _, count := range []int{400, 10_000} {
+		comparison := Durations{
+			Current: drawHistogram(random, count*97/100, median, spread), Baseline: drawHistogram(random, 2000, median, spread),
+		}
+		comparison.Current.Merge(drawHistogram(random, count*3/100, 20*median, spread))
+		found, _ := comparison.FindShift()
+		require.Equal(t, 99, found.Percentile, "%d traces", count)
+		require.Greater(t, found.Ratio, 5.0)
+	}
+}
+
+func TestLargeSamplesOfOneDistributionHaveNoShift(t *testing.T) {
+	random := rand.New(rand.NewPCG(11, 12))
+	for range 500 {
+		spread := 3 * random.Float64()
+		comparison := Durations{
+			Current:  drawHistogram(random, 1+random.IntN(3000), time.Second, spread),
+			Baseline: drawHistogram(random, 1+random.IntN(3000), time.Second, spread),
+		}
+		found, isShifted := comparison.FindShift()
+		require.False(t, isShifted, "%v with a spread of %v", found, spread)
+	}
+}

@@ -1,0 +1,41 @@
+# The shards filter, rank and compare
+
+## Problem
+
+A sorted page of flows, a search, `difference` and `changes` sent every record of a bucket to the node that answered. A record cost 4.5 µs, and 17 µs with its shape.
+Two thirds of that was allocation and encoding. A page of 2 MiB also had so few records that it decompressed most blocks of the shard's shapes, and the next page did so again.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A cached table of each sealed bucket on its leader | Not built. Shapes take 160 MB a bucket at 400,000 flows, interning labels saves little among 20,000 services, and the open bucket and every first read would still need a fast scan. |
+| Run the query's code for each shard on that shard's leader | Not built. It spreads the cost without lowering it, and a task that reserves from the budget of requests can wait for the request that started it. |
+| **The shard omits what cannot be in the answer** | Chosen |
+
+The request carries the filter and the limit, or the target of `difference`. The shard returns a superset of its part of the answer, and the caller still applies the same conditions,
+which are defined once in the registry. So a leader of the previous release, which ignores the new fields, gives the same answer more slowly. What a shard cannot decide, such as a label that
+a truncated shape may omit, it leaves to the caller.
+
+A page examines 32,768 records in reused memory, and then reads their shapes in the order of the packs. `changes` merges the buckets of both ranges on the shard, which also
+sums the traces of each root operation for the surges. Only duration bands still need [the index on the caller](linear-shifts.md), because the bands of one flow are in different shards.
+
+## Measurement
+
+`go run ./bench/reads --buckets 3 --flows 200000`, three nodes, on a machine with a load of 25 to 36. CPU time of all nodes, in ms. Seven pages, six differences and `changes` were equal before and after.
+
+| Request | Before | After |
+|---|---|---|
+| Page by count | 920 to 970 | 330 to 410 |
+| By service and errors | 2,280 | 550 |
+| Text search | 3,190 | 1,220 |
+| Nearest flow and difference | 3,780 | 1,110 |
+| `changes` of the last bucket, which now has surges and versions | 5,860 to 6,490 | 3,340 to 3,400 |
+
+A page beyond the first 2,048 records still transfers every record. `changes` still scans the shapes twice: for the features of new flows, and for the root operations.
+A hash of the root in each header would save the second scan, about a tenth of its time.
+
+## Surges
+
+A surge is a share, not a rate, so a doubling of the traffic is none. Both Wilson intervals use the three standard deviations and the margin of the shifts, because a request tests up to 100,000 failing flows.
+The 99th percentile needs about 1,100 samples for an upper bound. Only the faster range needs that bound, so the other interval stays open, and 400 traces after a deploy show 3% of slow ones.
