@@ -74,7 +74,12 @@ func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragment
 	require.Equal(t, expectedResult, result)
 	requireEqualBatches(t, &expected, &actual)
 	l.addRecord(t, record)
+	return record, l.checkRecord(t, request, record)
+}
 
+// checkRecord compares what is derived and extracted from request and from its record, and returns the fragments.
+func (l *columnLog) checkRecord(t testing.TB, request, record []byte) (fragments []byte) {
+	var expected, actual summary.Batch
 	otherRules := newRules("request.id", "id", "size", "long")
 	otherRules.Previous = l.rules.Current
 	for _, rules := range []model.EpochRules{l.rules, otherRules} {
@@ -98,7 +103,7 @@ func (l *columnLog) checkRequest(t testing.TB, request []byte) (record, fragment
 	require.NoError(t, err)
 	require.True(t, slices.EqualFunc(expectedFragments, actualFragments, bytes.Equal), "%x", request)
 	l.checkCompactFragments(t, record, ids, expectedFragments)
-	return record, slices.Concat(actualFragments...)
+	return slices.Concat(actualFragments...)
 }
 
 // checkCompactFragments requires that the compact fragments of ids expand to expected, and bound its sizes.
@@ -158,7 +163,9 @@ func TestGeneratedRequestsSurviveEncodingInEveryFieldOrder(t *testing.T) {
 
 func TestVaryingAndDamagedRequestsSurviveEncoding(t *testing.T) {
 	for seed := range uint64(12) {
-		log, variations := newColumnLog(NewVariationRules()), SpanVariations{Rand: rand.New(rand.NewPCG(seed, 1))}
+		rules := NewVariationRules()
+		rules.IsVersion5 = seed%3 == 0
+		log, variations := newColumnLog(rules), SpanVariations{Rand: rand.New(rand.NewPCG(seed, 1))}
 		for range 60 {
 			request := variations.DrawRequest()
 			if seed%2 == 1 {
@@ -227,9 +234,13 @@ func FuzzEncode(f *testing.F) {
 }
 
 func TestDamagedColumnsAndDefinitionsNeverPanic(t *testing.T) {
-	log, variations := newColumnLog(NewVariationRules()), SpanVariations{Rand: rand.New(rand.NewPCG(1, 3))}
-	failureCount := 0
-	for range 60 {
+	logs := [...]*columnLog{
+		newColumnLog(NewVariationRules()),
+		newColumnLog(model.EpochRules{Current: NewVariationRules().Current, IsVersion5: true}),
+	}
+	variations, failureCount := SpanVariations{Rand: rand.New(rand.NewPCG(1, 3))}, 0
+	for index := range 120 {
+		log := logs[index%2]
 		record, _ := log.checkRequest(t, variations.DrawRequest())
 		for range 100 {
 			damaged, entry := slices.Clip(slices.Clone(record)), log.entries[variations.IntN(40)]
@@ -267,42 +278,48 @@ func TestConcurrentScansShareOneDictionary(t *testing.T) {
 	scans.Wait()
 }
 
+// encodeNames returns a request with copyCount spans for each of nameCount names. Each name has its own trace.
+func encodeNames(firstName, nameCount, copyCount int, fields ...[]byte) []byte {
+	var spans []byte
+	for name := firstName; name < firstName+nameCount; name++ {
+		spans = append(spans, bytes.Repeat(EncodeSpan(uint64(1+name), 1, EncodeString(5, fmt.Sprint(name)),
+			EncodeFixed64(7, 1), EncodeFixed64(8, 2), slices.Concat(fields...)), copyCount)...)
+	}
+	return EncodeRequest(spans)
+}
+
+func (l *columnLog) encodeRequest(t testing.TB, request []byte) []byte {
+	output := make([]byte, len(request))
+	_, record, err := l.scanner.ScanAndEncode(request, l.rules, new(summary.Batch), l.dictionary, output)
+	require.NoError(t, err)
+	require.NotNil(t, record)
+	return record
+}
+
 func TestDictionaryStaysWithinItsMemoryBudget(t *testing.T) {
 	dictionaries := otlp.Dictionaries{MemoryBudget: 1 << 20}
 	log := newColumnLog(newRules())
 	log.dictionary = dictionaries.GetDictionary(log.rules)
-	var spans []byte
-	for name := range 5000 {
-		span := EncodeSpan(1, 1, EncodeString(5, fmt.Sprint(name)), EncodeFixed64(7, 1), EncodeFixed64(8, 2))
-		spans = append(spans, bytes.Repeat(span, 2)...)
+	// Frequent names leave a quarter for new shapes.
+	log.encodeRequest(t, encodeNames(0, 2000, 6))
+	require.InDelta(t, 3<<18, dictionaries.GetSize(), 1000)
+	log.checkRequest(t, encodeNames(0, 2000, 1))
+	for key := range 1000 {
+		log.checkRequest(t, encodeNames(0, 1, 3, EncodeAttribute(9, fmt.Sprint(key), EncodeString(1, "value"))))
 	}
-	// The second request matches the templates that the first one has added.
-	log.checkRequest(t, EncodeRequest(spans))
-	log.checkRequest(t, EncodeRequest(spans))
 	require.InDelta(t, 1<<20, dictionaries.GetSize(), 1000)
 }
 
-func TestUniqueNamesAddNoEntriesAndRepeatedOnesRotateTheDictionary(t *testing.T) {
+func TestRareNamesAddNoEntriesAndFrequentOnesRotateTheDictionary(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dictionaries otlp.Dictionaries
 		log := newColumnLog(newRules())
 		log.dictionary = dictionaries.GetDictionary(log.rules)
-		sendNames := func(firstName, nameCount, copyCount int) {
-			var spans []byte
-			for name := range nameCount {
-				spans = append(spans, bytes.Repeat(EncodeSpan(1, 1, EncodeString(5, fmt.Sprint(firstName+name)),
-					EncodeFixed64(7, 1), EncodeFixed64(8, 2)), copyCount)...)
-			}
-			_, record, err := log.scanner.ScanAndEncode(EncodeRequest(spans), log.rules, new(summary.Batch), log.dictionary,
-				make([]byte, len(spans)))
-			require.NoError(t, err)
-			require.NotNil(t, record)
-		}
-		sendNames(0, 70_000, 1)
+		log.encodeRequest(t, encodeNames(0, 70_000, 2))
 		require.Less(t, dictionaries.GetSize(), int64(5000))
 
-		sendNames(100_000, 70_000, 2)
-		require.InDelta(t, 32<<20, dictionaries.GetSize(), 1<<20)
+		log.encodeRequest(t, encodeNames(100_000, 50_000, 6))
+		require.InDelta(t, 24<<20, dictionaries.GetSize(), 1<<20)
 		log.checkRequest(t, EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "new"), EncodeFixed64(7, 1), EncodeFixed64(8, 2))))
 		require.Same(t, log.dictionary, dictionaries.GetDictionary(log.rules))
 		time.Sleep(time.Minute)

@@ -23,17 +23,20 @@ type columnDecoder struct {
 }
 
 // decodeContext returns the fields of a resource or a scope.
-func (d *columnDecoder) decodeContext(context columns.Reference) ([]byte, error) {
-	if context.ID == columns.Inline {
-		return d.GetLiterals(context)
+func (d *columnDecoder) decodeContext(context *columns.Reference) ([]byte, error) {
+	if id := d.GetID(*context); id != columns.Inline {
+		return d.readDefinition(d.Generation, id)
 	}
-	return d.readDefinition(d.Generation, context.ID)
+	if err := d.ExpandValues(); err != nil {
+		return nil, err
+	}
+	return d.GetLiterals(*context), nil
 }
 
-// prefetchTemplates overlaps the cache misses of the spans at cursors. decodeSpan reports any error.
-func (d *columnDecoder) prefetchTemplates(cursors []columns.Cursor) {
-	for index := range cursors {
-		if id := d.GetTemplateID(&cursors[index]); id != columns.Inline {
+// prefetchTemplates overlaps the cache misses of the spans at indexes. decodeSpan reports any error.
+func (d *columnDecoder) prefetchTemplates(indexes []uint32) {
+	for _, index := range indexes {
+		if id := d.GetID(d.Spans[index].Reference); id != columns.Inline {
 			definition, err := d.readDefinition(d.Generation, id)
 			if err != nil {
 				return
@@ -43,17 +46,28 @@ func (d *columnDecoder) prefetchTemplates(cursors []columns.Cursor) {
 	}
 }
 
-// decodeSpan returns the current span, which is valid until the next call.
-func (d *columnDecoder) decodeSpan() ([]byte, error) {
-	literals, err := d.GetLiterals(d.Span)
-	if err != nil || d.Span.ID == columns.Inline {
+// readSpan sets values, and returns the other arguments of template.Rebuilder.RebuildSpan. If definition is nil,
+// literals is the whole span.
+func (d *columnDecoder) readSpan(span *columns.Span, values *template.Values) (definition, literals []byte, err error) {
+	if err := d.ExpandValues(); err != nil {
+		return nil, nil, err
+	}
+	d.ReadFixedValues(span, values)
+	values.Packed = d.GetPacked(span)
+	if id := d.GetID(span.Reference); id != columns.Inline {
+		definition, err = d.readDefinition(d.Generation, id)
+	}
+	return definition, d.GetLiterals(span.Reference), err
+}
+
+// decodeSpan returns the bytes of span, which are valid until the next call.
+func (d *columnDecoder) decodeSpan(span *columns.Span) ([]byte, error) {
+	var values template.Values
+	definition, literals, err := d.readSpan(span, &values)
+	if err != nil || d.GetID(span.Reference) == columns.Inline {
 		return literals, err
 	}
-	definition, err := d.readDefinition(d.Generation, d.Span.ID)
-	if err != nil {
-		return nil, err
-	}
-	return d.rebuilder.RebuildSpan(definition, &d.Values, literals)
+	return d.rebuilder.RebuildSpan(definition, &values, literals)
 }
 
 // ColumnScanner derives the summaries of the Columns records of one log. They equal those that the scan of each
@@ -95,25 +109,34 @@ func (c *ColumnScanner) ScanRecord(record []byte, batch *summary.Batch) error {
 	batch.Reset(c.rules)
 	c.state.batch = batch
 	decoder := &c.decoder
-	err := decoder.Reset(record)
+	if err := decoder.DecodeRecord(record); err != nil {
+		return err
+	}
 	if c.table = c.tables[decoder.Generation]; c.table == nil {
 		c.table = new(derivedTable)
 		c.tables[decoder.Generation] = c.table
 	}
-	for isFirst := true; err == nil && decoder.ReadGroup(); isFirst = false {
-		if decoder.HasNewResource || isFirst {
-			err = c.useResource()
-		}
-		for err == nil && decoder.ReadSpan() {
-			if c.canOmitSpan() {
-				batch.EndRun()
-			} else {
-				err = c.scanSpan()
-			}
+	for index := range decoder.Groups {
+		if err := c.scanGroup(&decoder.Groups[index]); err != nil {
+			return err
 		}
 	}
 	batch.EndRun()
-	return errors.Join(err, decoder.GetError())
+	return nil
+}
+
+func (c *ColumnScanner) scanGroup(group *columns.Group) (err error) {
+	if group.HasNewResource {
+		err = c.useResource(&group.Resource)
+	}
+	for index := group.Start; index < group.End && err == nil; index++ {
+		if span := &c.decoder.Spans[index]; c.canOmitSpan(span) {
+			c.state.batch.EndRun()
+		} else {
+			err = c.scanSpan(span)
+		}
+	}
+	return err
 }
 
 func (c *ColumnScanner) locateEntry(id columns.EntryID) **derivedEntry {
@@ -125,21 +148,21 @@ func (c *ColumnScanner) locateEntry(id columns.EntryID) **derivedEntry {
 	return &table.entries[id]
 }
 
-// canOmitSpan reports whether the current span has no links and is not selected.
-func (c *ColumnScanner) canOmitSpan() bool {
-	id, isComplete := int(c.decoder.Span.ID), c.table.isComplete
+// canOmitSpan reports whether span has no links and is not selected.
+func (c *ColumnScanner) canOmitSpan(span *columns.Span) bool {
+	id, isComplete := int(c.decoder.GetID(span.Reference)), c.table.isComplete
 	return c.IsSelected != nil && id < len(isComplete) && isComplete[id] &&
-		!c.IsSelected((*model.TraceID)(c.decoder.Values.TraceID))
+		!c.IsSelected((*model.TraceID)(c.decoder.GetTraceID(span)))
 }
 
-func (c *ColumnScanner) useResource() error {
-	id := c.decoder.Resource.ID
+func (c *ColumnScanner) useResource(resource *columns.Reference) error {
+	id := c.decoder.GetID(*resource)
 	entry := c.locateEntry(id)
 	if *entry != nil && (*entry).resource != nil {
 		c.state.restoreResource((*entry).resource)
 		return nil
 	}
-	fields, err := c.decoder.decodeContext(c.decoder.Resource)
+	fields, err := c.decoder.decodeContext(resource)
 	if err == nil {
 		err = c.state.parseContext(resourceSpansMessage, fields)
 	}
@@ -149,30 +172,46 @@ func (c *ColumnScanner) useResource() error {
 	return err
 }
 
-func (c *ColumnScanner) scanSpan() error {
-	decoder := &c.decoder
-	if id := decoder.Span.ID; id != columns.Inline {
-		entry := c.locateEntry(id)
-		if *entry == nil {
-			definition, err := decoder.readDefinition(decoder.Generation, id)
-			if err != nil {
-				return err
-			}
-			*entry = new(derivedEntry)
-			if (*entry).templateSummary, err = c.state.summarizeTemplate(definition); err != nil {
-				return err
-			}
-			c.table.isComplete[id] = (*entry).isComplete
+// findTemplate returns the summary of the template id.
+func (c *ColumnScanner) findTemplate(id columns.EntryID) (*templateSummary, error) {
+	entry := c.locateEntry(id)
+	if *entry == nil {
+		definition, err := c.decoder.readDefinition(c.decoder.Generation, id)
+		if err != nil {
+			return nil, err
 		}
-		if common := &(*entry).templateSummary; common.isComplete {
-			values := &decoder.Values
-			c.state.addTemplateSpan(common, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
-			return nil
+		common, err := c.state.summarizeTemplate(definition)
+		if err != nil {
+			return nil, err
+		}
+		*entry, c.table.isComplete[id] = &derivedEntry{templateSummary: common}, common.isComplete
+	}
+	return &(*entry).templateSummary, nil
+}
+
+func (c *ColumnScanner) scanSpan(span *columns.Span) (err error) {
+	decoder, common := &c.decoder, &noTemplate.templateSummary
+	if id := decoder.GetID(span.Reference); id != columns.Inline {
+		common, err = c.findTemplate(id)
+		if err != nil {
+			return err
 		}
 	}
-	span, err := decoder.decodeSpan()
-	if err == nil {
-		_, err = c.state.summarizeSpan(span)
+	if !common.isComplete {
+		data, err := decoder.decodeSpan(span)
+		if err == nil {
+			_, err = c.state.summarizeSpan(data)
+		}
+		return err
 	}
-	return err
+	if common.labelSlots != nil {
+		if err := decoder.ExpandValues(); err != nil {
+			return err
+		}
+		common = c.state.applyLabelSlots(common, decoder.GetLiterals(span.Reference))
+	}
+	var values template.Values
+	decoder.ReadFixedValues(span, &values)
+	c.state.addTemplateSpan(common, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
+	return nil
 }

@@ -14,31 +14,32 @@ import (
 )
 
 const (
-	// A dictionary takes no further entry at its maxSize bytes or at maxEntryID. It is then replaced, but not before
+	// A dictionary takes no further entry at its maxSize bytes or at maxEntryID. The last 1/reserveDivisor of both is
+	// only for the templates that services share. Once it has reached that part, it is replaced, but not before
 	// minDictionaryAge, so that a flood of new shapes cannot keep the usual ones from being learned and used.
 	maxDictionarySize = 32 << 20
 	maxEntryID        = math.MaxUint16
+	reserveDivisor    = 4
 	minDictionaryAge  = 30 * time.Second
 	// EntryOverhead is charged for an entry's structures.
 	EntryOverhead = 384
 	// A smaller dictionary is not worth a huge page, and one with a lowered limit cannot afford its unused part.
 	minArenaSize = 256 << 10
-
-	sightingBits = 15
 )
 
 // Dictionary holds the templates, resources and scopes that a node's requests repeat, with their label terms under one
 // set of rules. Entries are immutable. It is safe for concurrent use.
 type Dictionary struct {
-	hints hintTable
-	// sightings has recent hashes that have no entry. What occurs only once never gets one.
-	sightings [1 << sightingBits]atomic.Uint32
+	// hints and sightings are empty in a result of NewDictionary.
+	hints     hintTable
+	sightings sightingTable
 
 	generation uint32
 	rules      model.EpochRules
 	createdAt  time.Time
 	maxSize    int
-	isFull     atomic.Bool
+	// isNearlyFull is true if only the reserve is left, or nothing.
+	isNearlyFull, isFull atomic.Bool
 
 	mutex sync.RWMutex
 	// templates is indexed by the hash of a shape, and contexts by that of their fields.
@@ -76,8 +77,10 @@ func (d *Dictionaries) GetDictionary(rules model.EpochRules) *Dictionary {
 	defer d.mutex.Unlock()
 	current := d.current
 	if current == nil || !current.HasRules(rules) ||
-		current.isFull.Load() && time.Since(current.createdAt) >= minDictionaryAge {
-		d.current = d.createDictionary(rules, int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize)))
+		current.isNearlyFull.Load() && time.Since(current.createdAt) >= minDictionaryAge {
+		maxSize := int(min(cmp.Or(d.MemoryBudget, maxDictionarySize), maxDictionarySize))
+		d.current = d.createDictionary(rules, maxSize)
+		d.current.hints, d.current.sightings = newHintTable(maxSize), newSightingTable(maxSize)
 	}
 	return d.current
 }
@@ -132,10 +135,10 @@ func (d *Dictionary) AddEntry(definition []byte) columns.EntryID {
 	return d.addDefinition(definition, 0)
 }
 
-// HasRules reports whether the entries have the label terms and the keep rules of rules.
+// HasRules reports whether the entries have the label terms, the keep rules and the format of rules.
 func (d *Dictionary) HasRules(rules model.EpochRules) bool {
 	return haveEqualLabels(d.rules.Current, rules.Current) && haveEqualLabels(d.rules.Previous, rules.Previous) &&
-		d.rules.KeepVersion == rules.KeepVersion
+		d.rules.KeepVersion == rules.KeepVersion && d.rules.IsVersion5 == rules.IsVersion5
 }
 
 // EncodeDefinitions returns the payload of a Definitions record, in memory from bufferpool.
@@ -144,11 +147,6 @@ func (d *Dictionary) EncodeDefinitions(ids []columns.EntryID) []byte {
 	definitions := d.definitions
 	d.mutex.RUnlock()
 	return columns.EncodeDefinitions(d.generation, ids, definitions)
-}
-
-// admitHash reports whether hash, which has no entry, should get one.
-func (d *Dictionary) admitHash(hash uint64) bool {
-	return !d.isFull.Load() && d.sightings[hash>>(64-sightingBits)].Swap(uint32(hash)) == uint32(hash)
 }
 
 // findTemplate returns the template of shape. It is nil for a known shape that exceeds the limits of a template.
@@ -174,12 +172,12 @@ func (d *Dictionary) findContext(hash uint64) (entry contextEntry, isFound bool)
 	return entry, isFound
 }
 
-// addTemplate assigns added its ID and makes it, or a copy, the template of shape. It returns that template, or nil if
-// the dictionary is full.
-func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate) *spanTemplate {
+// addTemplate assigns added, the compiled form of definition, its ID and makes it, or a copy, the template of shape. It
+// returns that template, or nil if the dictionary is full.
+func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate, definition template.Definition) *spanTemplate {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if added.id = d.addDefinition(added.definition, added.matcher.GetMemorySize()); added.id == columns.Inline {
+	if added.id = d.addDefinition(definition, added.matcher.GetMemorySize()); added.id == columns.Inline {
 		return nil
 	}
 	if d.size > minArenaSize && d.maxSize == maxDictionarySize {
@@ -191,6 +189,7 @@ func (d *Dictionary) addTemplate(shape uint64, added *spanTemplate) *spanTemplat
 		added, d.freeTemplates = &d.freeTemplates[0], d.freeTemplates[1:]
 	}
 	d.templates[shape] = added
+	d.hints.templates[added.id].Store(added)
 	return added
 }
 
@@ -210,5 +209,7 @@ func (d *Dictionary) addDefinition(definition []byte, extraSize int) columns.Ent
 	}
 	d.definitions, d.size = append(d.definitions, definition), d.size+len(definition)+extraSize+EntryOverhead
 	d.isFull.Store(d.size >= d.maxSize || len(d.definitions) > maxEntryID)
+	d.isNearlyFull.Store(d.size >= d.maxSize-d.maxSize/reserveDivisor ||
+		len(d.definitions) > maxEntryID-maxEntryID/reserveDivisor)
 	return columns.EntryID(len(d.definitions) - 1)
 }

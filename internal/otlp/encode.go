@@ -24,7 +24,9 @@ type spanEncoder struct {
 	isResourcePending, isScopePending bool
 	// The buffers hold contexts of several fields, and a span that lacks template.Padding.
 	resourceBuffer, scopeBuffer, spanBuffer []byte
-	writer                                  columns.Writer
+	// writer points to ownWriter, except in EncodeLosslessly.
+	writer    *columns.Writer
+	ownWriter columns.Writer
 }
 
 // useContext validates the fields of a container, unless the dictionary has them, and makes a resource the current one.
@@ -43,7 +45,8 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 			}
 			return entry.Context, nil
 		}
-		isAdmitted = !isTaken && s.dictionary.admitHash(hash)
+		isAdmitted = !isTaken && !s.dictionary.isNearlyFull.Load() &&
+			s.dictionary.sightings.countSighting(hash, sharedSightings)
 	}
 	if err := s.parseContext(message, fields); err != nil || !isAdmitted {
 		return columns.Context{Fields: fields}, err
@@ -85,10 +88,16 @@ func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
 	if match.SpanID == 0 || match.TraceID == [traceIDSize]byte{} {
 		return false
 	}
-	s.addTemplateSpan(
-		&matched.templateSummary, &match.TraceID, match.SpanID, match.ParentID, match.StartTime, match.EndTime)
+	if s.writer == &s.ownWriter {
+		common := s.applyLabelSlots(&matched.templateSummary, s.writer.GetPendingLiterals(match))
+		s.addTemplateSpan(common, &match.TraceID, match.SpanID, match.ParentID, match.StartTime, match.EndTime)
+	} else {
+		// The process that logs the record summarizes it.
+		s.addServiceToBatch()
+		s.batch.SpanCount++
+	}
 	s.writeContexts()
-	s.writer.AddSpan(matched.id, match)
+	s.writer.AddSpan(matched.id, matched.matcher.GetSlotCount(), match)
 	return true
 }
 
@@ -99,27 +108,26 @@ func (s *scanState) encodeSpan(span []byte) error {
 		s.spanBuffer = append(slices.Grow(s.spanBuffer[:0], len(span)+template.Padding), span...)
 		span = s.spanBuffer
 	}
-	var hints spanHints
-	hints[0], hints[1] = computeHints(span)
-	matched := s.matchHints(span, hints)
-	if matched != nil && matched.isComplete && s.tryAddMatch(span, matched) {
+	shapes := s.hashShapes(span)
+	matched, isFrequent := s.matchHintedShapes(span, shapes)
+	if matched != nil && matched.isComplete && !isFrequent && s.tryAddMatch(span, matched) {
 		return nil
 	}
 	if isAccepted, err := s.summarizeSpan(span); !isAccepted {
 		return err
 	}
-	traceID := s.traceID
-	if matched == nil {
-		matched = s.learnTemplate(span, hints)
+	traceID := (*[traceIDSize]byte)(s.traceID)
+	if matched == nil || isFrequent {
+		matched = s.learnTemplate(span, shapes, isFrequent)
 	}
-	id := columns.Inline
-	if matched != nil {
-		id = matched.id
-	} else {
-		s.match = s.writer.PrepareInlineSpan(span, (*[traceIDSize]byte)(traceID))
+	if matched == nil {
+		s.match.LiteralSize = 0
+		s.writeContexts()
+		s.writer.AddInlineSpan(span, traceID)
+		return nil
 	}
 	s.writeContexts()
-	s.writer.AddSpan(id, &s.match)
+	s.writer.AddSpan(matched.id, matched.matcher.GetSlotCount(), &s.match)
 	return nil
 }
 
@@ -139,25 +147,9 @@ func (s *scanState) beginGroup() {
 	s.isResourcePending, s.isScopePending = false, false
 }
 
-// matchHints returns a template that span matches, or nil.
-func (s *scanState) matchHints(span []byte, hints spanHints) *spanTemplate {
-	table := &s.dictionary.hints
-	for rank, key := range hints {
-		for hinted, way := table.findTemplate(key, 0); hinted != nil; hinted, way = table.findTemplate(key, way) {
-			if s.matchTemplate(span, hinted) {
-				// Moving a sample of the matches to the front orders the hints by frequency, with few writes.
-				if rank > 0 || way > 1 && s.match.SpanID%64 == 0 {
-					table.addHint(hints[0], hinted)
-				}
-				return hinted
-			}
-		}
-	}
-	return nil
-}
-
 func (s *scanState) matchTemplate(span []byte, candidate *spanTemplate) bool {
-	return candidate.matcher.MatchSpan(span, s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer(), &s.match)
+	return candidate != noTemplate &&
+		candidate.matcher.MatchSpan(span, s.writer.GetLiteralBuffer(len(span)), s.writer.GetPackedBuffer(), &s.match)
 }
 
 // IsValidSlot validates a result of template.Matcher.TakeUncheckedSlot.
@@ -185,52 +177,4 @@ func isInteger(value []byte) bool {
 	}
 	_, size := binary.Uvarint(value[1:])
 	return size == len(value)-1
-}
-
-// learnTemplate returns a template that span, which was parsed last, matches, or nil. A span whose name and tag values
-// are new uses the template of its general shape, so that unique names add no entries.
-func (s *scanState) learnTemplate(span []byte, hints spanHints) *spanTemplate {
-	specific, general, isSuitable := s.hashShapes(span)
-	if !isSuitable {
-		return nil
-	}
-	if matched := s.matchShape(span, specific); matched != nil {
-		s.dictionary.hints.addHint(hints[0], matched)
-		s.dictionary.hints.addHint(hints[1], matched)
-		return matched
-	}
-	return s.matchShape(span, general)
-}
-
-// matchShape returns the template of shape, after adding or generalizing it so that span matches, or nil.
-func (s *scanState) matchShape(span []byte, shape uint64) *spanTemplate {
-	var earlier template.Definition
-	if current, isKnown := s.dictionary.findTemplate(shape); current != nil {
-		if s.matchTemplate(span, current) {
-			return current
-		}
-		earlier = current.definition
-	} else if isKnown || !s.dictionary.admitHash(shape) {
-		return nil
-	}
-	if s.dictionary.isFull.Load() {
-		return nil
-	}
-	definition := buildDefinition(span, earlier)
-	if definition == nil {
-		s.dictionary.excludeShape(shape)
-		return nil
-	}
-	common, err := s.summarizeTemplate(definition)
-	added := &spanTemplate{templateSummary: common, matcher: template.NewMatcher(definition), definition: definition}
-	if err != nil || !s.matchTemplate(span, added) {
-		return nil
-	}
-	added = s.dictionary.addTemplate(shape, added)
-	if earlier == nil && s.isLossless {
-		// A shape's first template has one span's values as constants. Unless another span has them too, a node would
-		// keep an entry that no other agent shares.
-		return nil
-	}
-	return added
 }

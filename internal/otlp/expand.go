@@ -3,7 +3,6 @@ package otlp
 import (
 	"slices"
 
-	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
@@ -28,27 +27,21 @@ func (e *Expander) ExpandFragments(buffer []byte, id *model.TraceID, fragments [
 	return builder.closeContainers(), nil
 }
 
-// buildCompactFragment returns the encoded compact.Fragment of list, whose spans are at e.cursors.
+// buildCompactFragment returns the encoded compact.Fragment of list, whose spans are at e.spanIndexes.
 func (e *Extractor) buildCompactFragment(list spanList) ([]byte, error) {
 	defer e.compactBuilder.Reset()
 	decoder, contextIndex := &e.decoder, int32(-1)
 	for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
-		if err := decoder.ReadSpanAt(&e.cursors[index]); err != nil {
-			return nil, err
-		}
 		if e.spans[index].context != contextIndex {
 			contextIndex = e.spans[index].context
 			e.compactBuilder.SetContext(e.contexts[contextIndex].resource, e.contexts[contextIndex].scope)
 		}
-		var definition []byte
-		literals, err := decoder.GetLiterals(decoder.Span)
-		if err == nil && decoder.Span.ID != columns.Inline {
-			definition, err = decoder.readDefinition(decoder.Generation, decoder.Span.ID)
-		}
+		var values template.Values
+		definition, literals, err := decoder.readSpan(&decoder.Spans[e.spanIndexes[index]], &values)
 		if err != nil {
 			return nil, err
 		}
-		e.compactBuilder.AddSpan(definition, &decoder.Values, literals)
+		e.compactBuilder.AddSpan(definition, &values, literals)
 	}
 	return e.compactBuilder.AppendEncoding(e.output[:0]), nil
 }

@@ -28,12 +28,12 @@ type Extractor struct {
 	lists    []spanList
 	contexts []spanContext
 
-	// The spans are in requestSpans, or at cursors.
+	// The spans are in requestSpans, or at spanIndexes in the record of decoder.
 	parser       spanParser
 	requestSpans [][]byte
 	decoder      columnDecoder
 	selections   []uint32
-	cursors      []columns.Cursor
+	spanIndexes  []uint32
 
 	output []byte
 }
@@ -110,44 +110,53 @@ func (e *Extractor) VisitColumnTraces(
 	e.beginRequest(ids)
 	decoder := &e.decoder
 	decoder.readDefinition = readDefinition
-	if err := decoder.Reset(record); err != nil {
+	defer decoder.Release()
+	if err := decoder.DecodeRecord(record); err != nil {
 		return err
 	}
 	for column := decoder.GetTraceIDs(); len(column) >= traceIDSize; column = column[traceIDSize:] {
 		e.selections = append(e.selections, *e.traces.findSlot((*model.TraceID)(column)))
 	}
-	for decoder.ReadGroup() {
-		if e.cursors = decoder.SelectSpans(e.cursors, e.selections); len(e.cursors) == len(e.spans) {
-			continue
-		}
-		resource, resourceError := decoder.decodeContext(decoder.Resource)
-		scope, scopeError := decoder.decodeContext(decoder.Scope)
-		if resourceError != nil || scopeError != nil {
-			return errors.Join(resourceError, scopeError)
-		}
-		for e.contexts = append(e.contexts, spanContext{resource, scope}); len(e.spans) < len(e.cursors); {
-			e.selectSpan(e.cursors[len(e.spans)].Selection)
+	for index := range decoder.Groups {
+		if err := e.selectGroup(&decoder.Groups[index]); err != nil {
+			return err
 		}
 	}
-	if err := decoder.GetError(); err != nil {
-		return err
-	}
-	decoder.prefetchTemplates(e.cursors)
+	decoder.prefetchTemplates(e.spanIndexes)
 	if e.IsCompact {
 		return e.writeFragments(visit, e.buildCompactFragment)
 	}
 	return e.writeFragments(visit, e.newJoiner(func(index int32) ([]byte, error) {
-		if err := decoder.ReadSpanAt(&e.cursors[index]); err != nil {
-			return nil, err
-		}
-		return decoder.decodeSpan()
+		return decoder.decodeSpan(&decoder.Spans[e.spanIndexes[index]])
 	}))
+}
+
+// selectGroup selects the spans of group whose trace IDs have an element in selections.
+func (e *Extractor) selectGroup(group *columns.Group) error {
+	decoder, hasContext := &e.decoder, false
+	for index := group.Start; index < group.End; index++ {
+		selection := e.selections[decoder.Spans[index].TraceIndex]
+		if selection == 0 {
+			continue
+		}
+		if !hasContext {
+			resource, resourceError := decoder.decodeContext(&group.Resource)
+			scope, scopeError := decoder.decodeContext(&group.Scope)
+			if resourceError != nil || scopeError != nil {
+				return errors.Join(resourceError, scopeError)
+			}
+			e.contexts, hasContext = append(e.contexts, spanContext{resource, scope}), true
+		}
+		e.spanIndexes = append(e.spanIndexes, index)
+		e.selectSpan(selection)
+	}
+	return nil
 }
 
 func (e *Extractor) beginRequest(ids []model.TraceID) {
 	e.traces.setIDs(ids)
 	e.lists = append(e.lists[:0], make([]spanList, len(ids))...)
-	e.spans, e.selections, e.cursors = e.spans[:0], e.selections[:0], e.cursors[:0]
+	e.spans, e.selections, e.spanIndexes = e.spans[:0], e.selections[:0], e.spanIndexes[:0]
 	e.contexts, e.requestSpans = e.contexts[:0], e.requestSpans[:0]
 }
 

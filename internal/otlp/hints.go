@@ -7,57 +7,117 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/otlp/columns"
 )
 
-const (
-	hintSetBits = 13
-	hintWays    = 7
-)
+// A dictionary has a bucket of hints and a counter of sightings for each of these numbers of bytes.
+const bytesPerHintBucket, bytesPerSighting = 1 << 10, 2 << 10
 
-// hintKey is a hash of a span's name and kind, and perhaps of its size.
-type hintKey uint32
+// nameKeys are the keys in a hintTable of a span's name and kind, with and without its size.
+type nameKeys struct{ withSize, withoutSize uint64 }
 
-// spanHints has a span's key with its size, and the one without.
-type spanHints [2]hintKey
-
-func computeHints(span []byte) (withSize, withoutSize hintKey) {
+func computeNameKeys(span []byte) nameKeys {
 	name, kind := guessNameAndKind(span)
-	hash := xxh3.Hash(name) + uint64(kind)<<16
-	return hintKey((hash + uint64(len(span))) * goldenRatio >> 32), hintKey(hash * goldenRatio >> 32)
+	hash := xxh3.Hash(name) + uint64(kind)<<32
+	return nameKeys{(hash + uint64(len(span))) * goldenRatio, hash * goldenRatio}
 }
 
-// hintTable remembers the templates that spans with a key have matched. A lost update only loses a hint.
-type hintTable [1 << hintSetBits]hintSet
-
-// hintSet fills a cache line. The newest template comes first.
-type hintSet struct {
-	// tags has the low byte of each template's key.
-	tags      atomic.Uint64
-	templates [hintWays]atomic.Pointer[spanTemplate]
+// hintTable is a cache of the template that spans with a hash have matched last. It is read without a lock. A lost
+// update or a collision only costs time, because a span is always matched.
+type hintTable struct {
+	// A bucket has two hints, the newer one in its low half. A hint is an ID, and above it 16 bits of the key.
+	buckets []atomic.Uint64
+	// templates is indexed by ID, and has noTemplate for columns.Inline.
+	templates []atomic.Pointer[spanTemplate]
 }
 
-func (k hintKey) getSetIndex() int { return int(k >> (32 - hintSetBits)) }
+// noTemplate stands for a missing hint. It is constant, and not complete.
+var noTemplate = new(spanTemplate)
 
-// findTemplate returns the first template of key from way on and the way after it, or nil.
-func (t *hintTable) findTemplate(key hintKey, way int) (hinted *spanTemplate, nextWay int) {
-	const lowBits = 0x0101010101010101
-	set := &t[key.getSetIndex()]
-	difference := (set.tags.Load() ^ uint64(byte(key))*lowBits) >> (8 * way)
-	if way += bits.TrailingZeros64((difference-lowBits)&^difference&(0x80*lowBits)) / 8; way < hintWays {
-		hinted = set.templates[way].Load()
+func newHintTable(dictionarySize int) hintTable {
+	table := hintTable{
+		buckets:   make([]atomic.Uint64, 1+dictionarySize/bytesPerHintBucket),
+		templates: make([]atomic.Pointer[spanTemplate], min(dictionarySize/EntryOverhead+3, maxEntryID+1)),
 	}
-	return hinted, way + 1
+	table.templates[columns.Inline].Store(noTemplate)
+	return table
 }
 
-func (t *hintTable) addHint(key hintKey, matched *spanTemplate) {
-	set := &t[key.getSetIndex()]
-	tags, movedMask := set.tags.Load(), uint64(0)
-	for way, moved := 0, matched; way < hintWays; way++ {
-		if moved, movedMask = set.templates[way].Swap(moved), movedMask<<8|0xff; moved == matched {
-			break
-		}
+// reduceHash returns an index below count, from the high bits of hash.
+func reduceHash(hash uint64, count int) uint64 {
+	index, _ := bits.Mul64(hash, uint64(count))
+	return index
+}
+
+func getHintTag(key uint64) uint16 { return uint16(key >> 32) }
+
+// findID returns the ID of the template of key, or else fallback.
+func (t *hintTable) findID(key uint64, fallback columns.EntryID) columns.EntryID {
+	bucket, id := t.buckets[reduceHash(key, len(t.buckets))].Load(), uint64(fallback)
+	if uint16(bucket>>48) == getHintTag(key) {
+		id = bucket >> 32
 	}
-	set.tags.Store(tags&^movedMask | tags<<8&movedMask | uint64(byte(key)))
+	if uint16(bucket>>16) == getHintTag(key) {
+		id = bucket
+	}
+	return columns.EntryID(id)
+}
+
+// findTemplate returns noTemplate if key has none.
+func (t *hintTable) findTemplate(key uint64) *spanTemplate {
+	return t.templates[t.findID(key, columns.Inline)].Load()
+}
+
+func (t *hintTable) addHint(key uint64, id columns.EntryID) {
+	bucket := &t.buckets[reduceHash(key, len(t.buckets))]
+	kept := bucket.Load()
+	if uint16(kept>>16) == getHintTag(key) {
+		kept >>= 32
+	}
+	bucket.Store(kept<<32 | uint64(getHintTag(key))<<16 | uint64(id))
+}
+
+// guessID returns the template that a span with keys probably matches.
+func (t *hintTable) guessID(keys nameKeys) columns.EntryID {
+	return t.findID(keys.withSize, t.findID(keys.withoutSize, columns.Inline))
+}
+
+// correctGuess makes id the result of guessID. A size gets a hint only if it tells a name's templates apart, so values
+// of variable length add none. A random sample of the corrections lets the most frequent template become the default.
+func (t *hintTable) correctGuess(keys nameKeys, id columns.EntryID, random uint64) {
+	if t.findID(keys.withoutSize, columns.Inline) == columns.Inline || t.guessID(keys) != id && random%16 == 0 {
+		t.addHint(keys.withoutSize, id)
+	}
+	if t.guessID(keys) != id {
+		t.addHint(keys.withSize, id)
+	}
+}
+
+// sightingTable counts hashes that have no entry. An element is 24 bits of a hash, and a count in its low byte, which
+// each other hash lowers. So only what is frequent in the current traffic reaches a threshold.
+type sightingTable []atomic.Uint32
+
+func newSightingTable(dictionarySize int) sightingTable {
+	return make(sightingTable, 1+dictionarySize/bytesPerSighting)
+}
+
+// countSighting reports whether hash has reached threshold, and then starts again.
+func (t sightingTable) countSighting(hash uint64, threshold uint8) bool {
+	element, tag := &t[reduceHash(hash, len(t))], uint32(hash)<<8
+	value := element.Load()
+	switch count := uint8(value); {
+	case value>>8<<8 == tag && count+1 >= threshold:
+		element.Store(0)
+		return true
+	case value>>8<<8 == tag:
+		element.Store(value + 1)
+	case count > 1:
+		element.Store(value - 1)
+	default:
+		element.Store(tag + 1)
+	}
+	return false
 }
 
 // guessNameAndKind reads a span that has not been validated. A wrong result only misses a hint.

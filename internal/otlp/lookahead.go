@@ -3,6 +3,7 @@ package otlp
 import (
 	"unsafe"
 
+	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/prefetch"
 )
@@ -24,9 +25,6 @@ type lookahead struct {
 	templates [lookaheadSpans + 2*prefetchDistance + 1]*spanTemplate
 }
 
-// noTemplate stands for a missing hint. It is constant, and not complete.
-var noTemplate = new(spanTemplate)
-
 func (l *lookahead) setRequest(request []byte, table *hintTable) {
 	l.iterator, l.table = newSpanIterator(request), table
 	l.readSpans()
@@ -45,7 +43,7 @@ func (l *lookahead) skipSpan() {
 }
 
 func (l *lookahead) readSpans() {
-	var keys [lookaheadSpans]hintKey
+	var keys [lookaheadSpans]nameKeys
 	count, spans := 0, &l.iterator.spans
 	for ; count < lookaheadSpans; count++ {
 		if start, end := findChild(spans.data, spans.end); end != 0 {
@@ -53,15 +51,15 @@ func (l *lookahead) readSpans() {
 		} else if !l.iterator.readSpan() {
 			break
 		}
-		keys[count], _ = computeHints(spans.getValue())
-		prefetch.LoadBytes(l.table[keys[count].getSetIndex():], 1)
+		keys[count] = computeNameKeys(spans.getValue())
 	}
+	// These loops have no unpredictable branch, so their cache misses overlap.
+	var ids [lookaheadSpans]columns.EntryID
 	for index, key := range keys[:count] {
-		hinted, _ := l.table.findTemplate(key, 0)
-		if hinted == nil {
-			hinted = noTemplate
-		}
-		l.templates[index] = hinted
+		ids[index] = l.table.guessID(key)
+	}
+	for index, id := range ids[:count] {
+		l.templates[index] = l.table.templates[id].Load()
 	}
 	for index := range 2*prefetchDistance + 1 {
 		l.templates[count+index] = noTemplate

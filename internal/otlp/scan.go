@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -45,6 +46,10 @@ type scanState struct {
 	spanEncoder
 	labelerStorage [2]labeler
 	keep           keepMatcher
+	// maxFieldSize bounds an attribute that has a template.ValueSlot, in the format of the rules.
+	maxFieldSize int
+	// slotSummary is the result of applyLabelSlots.
+	slotSummary templateSummary
 	// serviceName is that of the last parsed resource, and savedResource is nil if that is the current one.
 	serviceName   []byte
 	savedResource *resourceSummary
@@ -52,8 +57,8 @@ type scanState struct {
 	isServiceInBatch bool
 	batch            *summary.Batch
 	result           ScanResult
-	// isLogged is true in ScanLogged, and isLossless in EncodeLosslessly.
-	isLogged, isLossless bool
+	// isLogged is true in ScanLogged.
+	isLogged bool
 	// hasOmissions is true after a container that has no children, or an unknown field.
 	hasOmissions bool
 
@@ -71,15 +76,16 @@ type resourceSummary struct {
 // Scan validates an ExportTraceServiceRequest and replaces the content of batch with the summaries of its accepted
 // spans. After an error the request must not be logged, and the content of batch is undefined.
 func (s *Scanner) Scan(request []byte, rules model.EpochRules, batch *summary.Batch) (ScanResult, error) {
-	result, _, err := s.scanRequest(request, rules, batch, scanOptions{})
+	result, _, err := s.ScanAndEncode(request, rules, batch, nil, nil)
 	return result, err
 }
 
 // ScanLogged is Scan for a request from a log. It ignores field 1000 of ResourceSpans, like the writers of format 3,
 // whose logs can have it. It never returns ErrContextTooLarge.
 func (s *Scanner) ScanLogged(request []byte, rules model.EpochRules, batch *summary.Batch) error {
-	_, _, err := s.scanRequest(request, rules, batch, scanOptions{isLogged: true})
-	return err
+	state := s.takeState()
+	defer s.releaseState(state)
+	return state.scanRequest(request, rules, batch, scanOptions{isLogged: true})
 }
 
 // ScanAndEncode is Scan, and also encodes the accepted spans as Columns into the capacity of output. encoded is nil if
@@ -90,57 +96,65 @@ func (s *Scanner) ScanAndEncode(
 	if dictionary != nil && !dictionary.HasRules(rules) {
 		panic("the dictionary has the label terms of other rules")
 	}
-	return s.scanRequest(request, rules, batch, scanOptions{dictionary: dictionary, output: output})
-}
-
-// EncodeLosslessly is ScanAndEncode for another process's log, under the rules of dictionary. encoded is also nil if it
-// would omit any content of request.
-func (s *Scanner) EncodeLosslessly(
-	request []byte, batch *summary.Batch, dictionary *Dictionary, output []byte,
-) (result ScanResult, encoded []byte, err error) {
-	options := scanOptions{isLossless: true, dictionary: dictionary, output: output}
-	return s.scanRequest(request, dictionary.rules, batch, options)
-}
-
-type scanOptions struct {
-	isLogged, isLossless bool
-	dictionary           *Dictionary
-	output               []byte
-}
-
-func (s *Scanner) scanRequest(
-	request []byte, rules model.EpochRules, batch *summary.Batch, options scanOptions,
-) (result ScanResult, encoded []byte, err error) {
-	batch.Reset(rules)
-	if len(request) > MaxRequestSize {
-		return ScanResult{}, nil, ErrTooLarge
-	}
-	state, ok := s.states.Get().(*scanState)
-	if !ok {
-		state = new(scanState)
-	}
+	state := s.takeState()
 	defer s.releaseState(state)
-	if err := state.setRules(rules); err != nil {
-		return ScanResult{}, nil, err
-	}
-	state.batch, state.result, state.repeatedSize, state.isLogged = batch, ScanResult{}, 0, options.isLogged
-	state.discountedSize, state.isLossless, state.hasOmissions = 0, options.isLossless, false
-	if state.dictionary = options.dictionary; state.dictionary != nil {
-		state.writer.Reset()
-		state.lookahead.setRequest(request, &state.dictionary.hints)
-	}
-	err = state.scanChildren(tracesDataMessage, request, tagResourceSpans, state.scanResourceSpans)
-	batch.EndRun()
-	isUsable := !options.isLossless || !state.hasOmissions && state.result.RejectedSpans == 0
-	if err == nil && state.dictionary != nil && isUsable {
-		encoded = state.writer.Finish(options.output, state.dictionary.generation)
+	err = state.scanRequest(request, rules, batch, scanOptions{dictionary: dictionary, writer: &state.ownWriter})
+	if err == nil && dictionary != nil {
+		encoded = encodeRecord(state.writer, output, dictionary)
 	}
 	return state.result, encoded, err
 }
 
+// EncodeLosslessly is ScanAndEncode for another process's log, under the rules of dictionary. It leaves the record in
+// writer, and only the services and the span count in batch. isComplete is false if the record omits any content.
+func (s *Scanner) EncodeLosslessly(
+	request []byte, batch *summary.Batch, dictionary *Dictionary, writer *columns.Writer,
+) (result ScanResult, isComplete bool, err error) {
+	state := s.takeState()
+	defer s.releaseState(state)
+	err = state.scanRequest(request, dictionary.rules, batch, scanOptions{dictionary: dictionary, writer: writer})
+	return state.result, err == nil && !state.hasOmissions && state.result.RejectedSpans == 0, err
+}
+
+type scanOptions struct {
+	isLogged   bool
+	dictionary *Dictionary
+	writer     *columns.Writer
+}
+
+func (s *scanState) scanRequest(
+	request []byte, rules model.EpochRules, batch *summary.Batch, options scanOptions,
+) error {
+	batch.Reset(rules)
+	s.batch, s.result, s.isLogged, s.hasOmissions = batch, ScanResult{}, options.isLogged, false
+	s.repeatedSize, s.discountedSize = 0, 0
+	if len(request) > MaxRequestSize {
+		return ErrTooLarge
+	}
+	if err := s.setRules(rules); err != nil {
+		return err
+	}
+	s.dictionary, s.writer = options.dictionary, options.writer
+	if s.dictionary != nil {
+		s.writer.Reset()
+		s.lookahead.setRequest(request, &s.dictionary.hints)
+	}
+	err := s.scanChildren(tracesDataMessage, request, tagResourceSpans, s.scanResourceSpans)
+	batch.EndRun()
+	return err
+}
+
+func (s *Scanner) takeState() *scanState {
+	if state, isPooled := s.states.Get().(*scanState); isPooled {
+		return state
+	}
+	return new(scanState)
+}
+
 func (s *Scanner) releaseState(state *scanState) {
 	state.spanFields, state.batch, state.dictionary, state.lookahead = spanFields{}, nil, nil, lookahead{}
-	state.resourceContext.Fields, state.scopeContext.Fields = nil, nil
+	state.resourceContext.Fields, state.scopeContext.Fields, state.writer = nil, nil, nil
+	state.slotSummary = templateSummary{}
 	state.trimBuffers()
 	s.states.Put(state)
 }
@@ -154,7 +168,7 @@ func (s *scanState) trimBuffers() {
 }
 
 func (s *scanState) setRules(rules model.EpochRules) error {
-	s.keyFilter = keyFilter{}
+	s.keyFilter, s.maxFieldSize = keyFilter{}, getMaxFieldSize(rules)
 	s.keyFilter.addKey(serviceNameKey)
 	for index, identity := range [...]*model.IdentityRules{rules.Current, rules.Previous} {
 		if identity == nil {

@@ -32,7 +32,7 @@ func (v *Validator) Reset(rules model.EpochRules, batch *summary.Batch) error {
 func (v *Validator) ValidateTemplate(definition template.Definition) (result ValidTemplate, isValid bool) {
 	sample, err := template.BuildSample(definition)
 	if err != nil || v.state.parseSpan(sample) != nil || v.state.getRejection() != "" ||
-		!bytes.Equal(buildDefinition(sample, definition), definition) {
+		!bytes.Equal(v.state.buildDefinition(sample, definition, false), definition) {
 		return result, false
 	}
 	result.summary, err = v.state.summarizeTemplate(definition)
@@ -69,13 +69,14 @@ func (v *Validator) RestoreResource(saved ValidResource) { v.state.restoreResour
 // IsComplete is false if the template's spans must be rebuilt for Validator.AddSpan.
 func (t *ValidTemplate) IsComplete() bool { return t.summary.isComplete }
 
-// AddTemplateSpan summarizes a span of a complete template whose template.Layout accepts values, unless an ID is zero.
-func (v *Validator) AddTemplateSpan(common *ValidTemplate, values *template.Values) (isValid bool) {
+// AddTemplateSpan summarizes a span of a complete template whose template.Layout accepts values and literals, unless an
+// ID is zero.
+func (v *Validator) AddTemplateSpan(valid *ValidTemplate, values *template.Values, literals []byte) (isValid bool) {
 	if values.SpanID == 0 || *values.TraceID == [traceIDSize]byte{} {
 		return false
 	}
-	v.state.addTemplateSpan(
-		&common.summary, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
+	common := v.state.applyLabelSlots(&valid.summary, literals)
+	v.state.addTemplateSpan(common, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
 	return true
 }
 

@@ -1,7 +1,6 @@
 package columns
 
 import (
-	"encoding/binary"
 	"math"
 
 	"github.com/klauspost/compress/s2"
@@ -14,23 +13,19 @@ import (
 // A log defines the entries that its records refer to, so it needs no other file.
 //
 //	definitions: listing | S2 block of each entry's size (uvarint) and content
-//	listing:     generation (4) | entry count (2) | entry IDs (2 each)
-const listingHeaderSize = generationSize + 2
 
 // EntrySet is a set of entries of one generation. The zero value is empty.
 type EntrySet [(math.MaxUint16 + 1) / 64]uint64
 
-// AppendMissing adds the entries that record refers to, and appends those that the set lacked to missing. record is a
-// result of Writer.Finish.
+// AppendMissing adds the entries that record refers to, and appends those that the set lacked to missing. record must
+// be well-formed.
 func (s *EntrySet) AppendMissing(missing []EntryID, record []byte) []EntryID {
 	s[0] |= 1<<FirstEntryID - 1
-	var reader Reader
-	_ = reader.Reset(record)
-	for reader.ReadGroup() {
-		missing = s.addEntry(s.addEntry(missing, reader.Resource.ID), reader.Scope.ID)
+	if isVersion5(record) {
+		return s.appendMissingOfVersion5(missing, record)
 	}
-	for rows := reader.columns[rowColumn]; len(rows) >= rowSize; rows = rows[rowSize:] {
-		missing = s.addEntry(missing, EntryID(binary.LittleEndian.Uint16(rows)))
+	for index := range Listing(record).GetCount() {
+		missing = s.addEntry(missing, Listing(record).GetID(index))
 	}
 	return missing
 }
@@ -52,38 +47,13 @@ func EncodeDefinitions(generation uint32, ids []EntryID, entries [][]byte) []byt
 	}
 	contents := bufferpool.Get(size)[:0]
 	defer bufferpool.Put(contents)
-	output := bufferpool.Get(listingHeaderSize + 2*len(ids) + s2.MaxEncodedLen(size))[:0]
-	output = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(output, generation), uint16(len(ids)))
+	output := appendListing(bufferpool.Get(GetListingSize(len(ids)) + s2.MaxEncodedLen(size))[:0], generation, ids)
 	for index, id := range ids {
 		ahead := entries[ids[min(index+prefetch.Distance/2, len(ids)-1)]]
 		prefetch.LoadBytes(ahead, min(len(ahead), maxPrefetchSize))
-		output, contents = binary.LittleEndian.AppendUint16(output, uint16(id)), protowire.AppendBytes(contents, entries[id])
+		contents = protowire.AppendBytes(contents, entries[id])
 	}
 	return output[:len(output)+len(s2.Encode(output[len(output):cap(output)], contents))]
-}
-
-// Listing names the entries of one record of definitions.
-type Listing []byte
-
-// CutListing splits data, which starts with a Listing.
-func CutListing(data []byte) (listing Listing, rest []byte, err error) {
-	if len(data) >= listingHeaderSize {
-		if size := listingHeaderSize + 2*Listing(data).GetCount(); size <= len(data) {
-			return data[:size], data[size:], nil
-		}
-	}
-	return nil, nil, errCorrupt
-}
-
-// GetGeneration returns the generation of the entries.
-func (l Listing) GetGeneration() uint32 { return binary.LittleEndian.Uint32(l) }
-
-// GetCount returns the number of entries.
-func (l Listing) GetCount() int { return int(binary.LittleEndian.Uint16(l[generationSize:])) }
-
-// GetID returns the ID of an entry.
-func (l Listing) GetID(index int) EntryID {
-	return EntryID(binary.LittleEndian.Uint16(l[listingHeaderSize+2*index:]))
 }
 
 // DecodeDefinitions returns the contents of the entries in definitions, in the order of its Listing and in new memory.
@@ -92,7 +62,7 @@ func DecodeDefinitions(definitions []byte) (entries [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	contents, err := decompress(nil, compressed)
+	contents, err := decompressS2(new([]byte), compressed, MaxRequestSize)
 	if err != nil {
 		return nil, err
 	}

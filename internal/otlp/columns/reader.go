@@ -3,171 +3,264 @@ package columns
 import (
 	"encoding/binary"
 	"fmt"
-
-	"github.com/klauspost/compress/s2"
-
-	"flowdedup/internal/otlp/template"
+	"slices"
 )
 
-// Reference locates a span, a resource or a scope: an entry of the dictionary, and a part of the literal column.
-type Reference struct {
-	ID                       EntryID
-	literalStart, literalEnd int
-}
+// minSpanSize is that of a span with only its IDs, in its container.
+const minSpanSize = 2 + 2 + traceIDSize + 2 + spanIDSize
 
-// Reader visits the groups of a record, and the spans of each. It refers to the record's memory.
+// Reader decodes one record at a time, and refers to its memory. Any bytes are safe to decode. The zero value is ready.
 type Reader struct {
+	Record
 	Generation uint32
-	// Resource, Scope and HasNewResource describe the current group.
-	Resource, Scope Reference
-	HasNewResource  bool
-	// Span and Values describe the current span.
-	Span   Reference
-	Values template.Values
 
-	columns [columnCount][]byte
-	offsets [columnCount]int
-	// remainingSpans counts the unread spans of the current group.
-	remainingSpans int
-	isCorrupt      bool
-	// literals is the decompressed literal column, or empty until it is needed.
-	literals []byte
+	columns        [columnCount][]byte
+	maxRequestSize int
+	// isVersion5 selects the format. expansionError is valid if isExpanded.
+	isVersion5, isExpanded bool
+	expansionError         error
+	// The buffers hold decompressed columns.
+	packedBuffer, literalBuffer []byte
 }
 
-// Reset starts to read record.
-func (r *Reader) Reset(record []byte) (err error) {
-	if cap(r.literals) > maxRetainedSize {
-		r.literals = nil
+// Release drops the references to the record.
+func (r *Reader) Release() {
+	r.reset()
+	*r = Reader{
+		Record:       Record{Entries: r.Entries, Groups: r.Groups, Spans: r.Spans},
+		packedBuffer: emptyBuffer(r.packedBuffer), literalBuffer: emptyBuffer(r.literalBuffer),
 	}
-	*r = Reader{literals: r.literals[:0]}
-	r.Generation, r.columns, err = splitColumns(record)
-	return err
 }
 
-// GetError returns the error that has ended the iteration, if any.
-func (r *Reader) GetError() error {
-	if r.isCorrupt {
+// DecodeRecord decodes a record from a log, except for what ExpandValues adds.
+func (r *Reader) DecodeRecord(record []byte) error {
+	if isVersion5(record) {
+		return r.decodeVersion5(record)
+	}
+	listing, body, err := CutListing(record)
+	if err != nil {
+		return err
+	}
+	return r.DecodeBody(listing, body, MaxRequestSize)
+}
+
+// DecodeBody is DecodeRecord for the parts of a record whose request has at most maxRequestSize bytes. It and
+// ExpandValues allocate in proportion to that.
+func (r *Reader) DecodeBody(listing Listing, body []byte, maxRequestSize int) (err error) {
+	r.Release()
+	r.Generation, r.maxRequestSize = listing.GetGeneration(), maxRequestSize
+	if len(body) < 2*listing.GetCount() {
+		return errCorrupt
+	}
+	for index := range listing.GetCount() {
+		r.Entries = append(r.Entries, Entry{listing.GetID(index), body[2*index], body[2*index+1]})
+	}
+	r.columns, err = splitColumns(body[2*len(r.Entries):])
+	if err != nil {
+		return err
+	}
+	r.traceIDs, r.spanIDs = r.columns[traceIDColumn], r.columns[spanIDColumn]
+	if err := r.decodeGroups(); err != nil {
+		return err
+	}
+	if !r.decodeRows() || !r.decodeValues() || !r.usesEntriesInOrder() {
 		return errCorrupt
 	}
 	return nil
 }
 
-// ReadGroup advances to the next group. A caller that reads any span must read all earlier ones.
-func (r *Reader) ReadGroup() bool {
-	if r.isCorrupt || r.offsets[groupColumn] == len(r.columns[groupColumn]) {
-		return false
+func splitColumns(data []byte) (columns [columnCount][]byte, err error) {
+	var sizes [columnCount - 1]uint64
+	if data = cutVarints(data, sizes[:]); data == nil {
+		return columns, errCorrupt
 	}
-	resource := r.readContext()
-	if r.HasNewResource = resource.ID != sameResource; r.HasNewResource {
-		r.Resource = resource
+	for index, size := range sizes {
+		if size > uint64(len(data)) {
+			return columns, errCorrupt
+		}
+		columns[index], data = data[:size], data[size:]
 	}
-	r.Scope = r.readContext()
-	r.remainingSpans = r.readSize(groupColumn)
-	return !r.isCorrupt
+	columns[len(sizes)] = data
+	return columns, nil
 }
 
-func (r *Reader) readContext() Reference {
-	id, size := EntryID(r.readSize(groupColumn)), 0
-	if id == Inline {
-		size = r.readSize(groupColumn)
+// cutVarints fills values, each up to MaxRequestSize, and returns the rest of data. It returns nil if it fails.
+func cutVarints(data []byte, values []uint64) (rest []byte) {
+	for index := range values {
+		value, size := binary.Uvarint(data)
+		if size <= 0 || value > MaxRequestSize {
+			return nil
+		}
+		values[index], data = value, data[size:]
 	}
-	return r.takeLiterals(id, size)
+	return data
 }
 
-func (r *Reader) takeLiterals(id EntryID, size int) Reference {
-	r.offsets[literalColumn] += size
-	return Reference{ID: id, literalStart: r.offsets[literalColumn] - size, literalEnd: r.offsets[literalColumn]}
-}
-
-func (r *Reader) readSize(column int) int {
-	size, prefixSize := binary.Uvarint(r.columns[column][r.offsets[column]:])
-	if prefixSize <= 0 || size > maxDecodedSize {
-		r.isCorrupt = true
-		return 0
-	}
-	r.offsets[column] += prefixSize
-	return int(size)
-}
-
-// ReadSpan advances to the next span of the current group.
-func (r *Reader) ReadSpan() bool {
-	if r.remainingSpans == 0 {
-		return false
-	}
-	r.remainingSpans--
-	offsets, columns := &r.offsets, &r.columns
-	if offsets[rowColumn]+rowSize > len(columns[rowColumn]) {
-		r.isCorrupt = true
-		return false
-	}
-	row := (*[rowSize]byte)(columns[rowColumn][offsets[rowColumn]:])
-	traceID, spanID := r.resolveID(traceIDColumn, traceIDSize, row[2]), r.resolveID(spanIDColumn, spanIDSize, row[3])
-	parentID, times, packed := r.resolveID(spanIDColumn, spanIDSize, row[4]), offsets[timeColumn], offsets[packedColumn]
-	startSize, durationSize := int(row[5]&sizeMask+1), int(row[5]>>sizeBits&sizeMask+1)
-	offsets[rowColumn] += rowSize
-	offsets[timeColumn] += startSize + durationSize
-	offsets[packedColumn] += int(row[6])
-	if traceID|spanID|parentID < 0 || offsets[traceIDColumn] > len(columns[traceIDColumn]) ||
-		offsets[spanIDColumn] > len(columns[spanIDColumn]) || offsets[timeColumn] > len(columns[timeColumn]) ||
-		offsets[packedColumn] > len(columns[packedColumn]) {
-		r.isCorrupt, r.remainingSpans = true, 0
-		return false
-	}
-	values := &r.Values
-	values.TraceID = (*[traceIDSize]byte)(columns[traceIDColumn][traceID:])
-	values.SpanID = binary.BigEndian.Uint64(columns[spanIDColumn][spanID:])
-	values.ParentID = binary.BigEndian.Uint64(columns[spanIDColumn][parentID:])
-	values.StartTime += decodeZigzag(readInteger(columns[timeColumn][times:], startSize))
-	values.EndTime = values.StartTime + readInteger(columns[timeColumn][times+startSize:], durationSize)
-	values.Packed = columns[packedColumn][packed:offsets[packedColumn]]
-	literalSize := 0
-	if row[5]&literalFlag != 0 {
-		literalSize = r.readSize(timeColumn)
-	}
-	r.Span = r.takeLiterals(EntryID(binary.LittleEndian.Uint16(row[:])), literalSize)
-	return !r.isCorrupt
-}
-
-// resolveID returns the offset of an ID in its column.
-func (r *Reader) resolveID(column, size int, distance byte) int {
-	offset := r.offsets[column]
-	r.offsets[column] += size & int(maskIfZero(uint64(distance)))
-	return offset - size*int(distance)
-}
-
-// readInteger returns the little-endian integer in data[:size].
-func readInteger(data []byte, size int) uint64 {
-	if cap(data) < 8 {
-		data = append(make([]byte, 0, 8), data...)
-	}
-	return binary.LittleEndian.Uint64(data[:8]) << (uint(-8*size) % 64) >> (uint(-8*size) % 64)
-}
-
-func decodeZigzag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
-
-// GetLiterals returns the literals of reference, which are valid until Reset.
-func (r *Reader) GetLiterals(reference Reference) (literals []byte, err error) {
-	if reference.literalStart == reference.literalEnd {
-		return nil, nil
-	}
-	if len(r.literals) == 0 {
-		if r.literals, err = decompress(r.literals, r.columns[literalColumn]); err != nil {
-			return nil, err
+// decodeGroups also sets the length of Spans.
+func (r *Reader) decodeGroups() error {
+	var group Group
+	for data := r.columns[groupColumn]; len(data) > 0; r.Groups = append(r.Groups, group) {
+		var fields [3]uint64
+		data = cutVarints(data, fields[:])
+		resource, scope, count := uint32(fields[0]), uint32(fields[1]), uint32(fields[2])
+		group.HasNewResource = resource != 0
+		if group.HasNewResource {
+			group.Resource.EntryIndex = resource - 1
+		}
+		group.Scope.EntryIndex, group.Start, group.End = scope, group.End, group.End+count
+		if data == nil || count == 0 || group.Start == 0 && resource == 0 ||
+			int(group.End) > len(r.columns[rowColumn])*8/minRowBits {
+			return errCorrupt
+		}
+		if int(group.End) > r.maxRequestSize/minSpanSize {
+			return fmt.Errorf("%w: %d spans exceed their request's %d bytes", errCorrupt, group.End, r.maxRequestSize)
 		}
 	}
-	if reference.literalEnd > len(r.literals) {
-		return nil, errCorrupt
-	}
-	return r.literals[reference.literalStart:reference.literalEnd], nil
+	r.Spans = slices.Grow(r.Spans, int(group.End))[:group.End]
+	return nil
 }
 
-func decompress(buffer, compressed []byte) ([]byte, error) {
-	if size, err := s2.DecodedLen(compressed); err != nil || size > maxDecodedSize {
-		return nil, errCorrupt
+// extendColumn returns the column for readWord. The trace IDs follow it, of which there is at least one.
+func (r *Reader) extendColumn(index int) []byte {
+	return r.columns[index][:len(r.columns[index])+min(wordSize, len(r.traceIDs))]
+}
+
+// decodeRows reports whether the rows are valid, and use their column and those of the IDs exactly. It leaves the
+// lengths of each span's numbers in its packedStart.
+func (r *Reader) decodeRows() bool {
+	if len(r.Spans) > 0 && len(r.traceIDs) < wordSize {
+		return false
 	}
-	decoded, err := s2.Decode(buffer[:cap(buffer)], compressed)
+	rows, spans := r.extendColumn(rowColumn), r.Spans
+	var position uint
+	var traceCount, idCount, signs uint32
+	for index := range spans {
+		span, row := &spans[index], readWord(rows, position)
+		span.packedStart, row = uint32(row), row>>(2*lengthBits)
+		distance, count := decodeDistance(row)
+		span.TraceIndex, signs = traceCount-distance, signs|(traceCount-distance)|(maxDistance-distance)
+		traceCount, position, row = traceCount+(distance-1)>>31, position+count+2*lengthBits, row>>(count%64)
+		distance, count = decodeDistance(row)
+		span.spanIndex, signs = idCount-distance, signs|(idCount-distance)|(maxDistance-distance)
+		idCount, position, row = idCount+(distance-1)>>31, position+count, row>>(count%64)
+		distance, count = decodeDistance(row)
+		span.parentIndex, signs = idCount-distance, signs|(idCount-distance)|(maxDistance-distance)
+		idCount, position = idCount+(distance-1)>>31, position+count
+	}
+	return int32(signs) >= 0 && int(position+7)/8 == len(r.columns[rowColumn]) &&
+		int(traceCount)*traceIDSize == len(r.traceIDs) && int(idCount)*spanIDSize == len(r.spanIDs)
+}
+
+// decodeValues follows decodeRows, and reports whether the spans are valid and use the column exactly.
+func (r *Reader) decodeValues() bool {
+	values, spans, indexBits := r.extendColumn(valueColumn), r.Spans, r.getIndexBits()%32
+	var position uint
+	var packedSize uint32
+	var start uint64
+	for index := range spans {
+		span, head := &spans[index], readWord(values, position)
+		span.Reference = Reference{EntryIndex: uint32(head) & (1<<indexBits - 1)}
+		if int(span.EntryIndex) >= len(r.Entries) {
+			return false
+		}
+		lengths, size := span.packedStart, r.Entries[span.EntryIndex].packedSize
+		if position += indexBits; size == variableSize {
+			size, position = uint8(head>>indexBits), position+8
+		}
+		span.packedStart, span.packedEnd, packedSize = packedSize, packedSize+uint32(size), packedSize+uint32(size)
+		var difference, duration uint64
+		difference, position = readNumber(values, position, lengths%(1<<lengthBits))
+		duration, position = readNumber(values, position, lengths>>lengthBits%(1<<lengthBits))
+		start += decodeZigzag(difference)
+		span.startTime, span.endTime = start, start+duration
+	}
+	return int(position+7)/8 == len(r.columns[valueColumn])
+}
+
+// usesEntriesInOrder also requires that each entry is used, so that a log defines no more than the request has.
+func (r *Reader) usesEntriesInOrder() bool {
+	var usedCount, signs uint32
+	useEntry := func(index uint32) { signs, usedCount = signs|(usedCount-index), max(usedCount, index+1) }
+	for _, group := range r.Groups {
+		useEntry(group.Resource.EntryIndex)
+		useEntry(group.Scope.EntryIndex)
+		spans := r.Spans[group.Start:group.End]
+		for index := range spans {
+			useEntry(spans[index].EntryIndex)
+		}
+	}
+	return int32(signs) >= 0 && int(usedCount) == len(r.Entries)
+}
+
+// ExpandValues decompresses the packed values and the literals of a decoded record, once.
+func (r *Reader) ExpandValues() error {
+	if !r.isExpanded {
+		r.isExpanded, r.expansionError = true, r.expandValues()
+	}
+	return r.expansionError
+}
+
+func (r *Reader) expandValues() (err error) {
+	if r.isVersion5 {
+		return r.expandVersion5()
+	}
+	r.packed, err = expandBlock(&r.packedBuffer, r.columns[packedColumn], r.maxRequestSize)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+		return err
 	}
-	return decoded, nil
+	r.literals, err = expandBlock(&r.literalBuffer, r.columns[literalColumn], r.maxRequestSize)
+	if err != nil {
+		return err
+	}
+	if len(r.Spans) > 0 && int(r.Spans[len(r.Spans)-1].packedEnd) != len(r.packed) ||
+		r.locateAllLiterals() != len(r.literals) {
+		return errCorrupt
+	}
+	return nil
+}
+
+// locateAllLiterals returns the end of the last literal, which exceeds the column if that is malformed.
+func (r *Reader) locateAllLiterals() (offset int) {
+	for index := range r.Groups {
+		group := &r.Groups[index]
+		if group.HasNewResource {
+			offset = r.locateLiterals(&group.Resource, offset)
+		} else {
+			group.Resource = r.Groups[index-1].Resource
+		}
+		offset = r.locateLiterals(&group.Scope, offset)
+		spans := r.Spans[group.Start:group.End]
+		for index := range spans {
+			if entry := r.Entries[spans[index].EntryIndex]; entry.literalCount > 0 || entry.ID == Inline {
+				offset = r.locateLiterals(&spans[index].Reference, offset)
+			}
+		}
+	}
+	return offset
+}
+
+// locateLiterals sets the range of reference, whose literals are at start, and returns its end.
+func (r *Reader) locateLiterals(reference *Reference, start int) (end int) {
+	entry, end := r.Entries[reference.EntryIndex], start
+	if entry.ID == Inline {
+		start, end = r.skipLiteral(start)
+	} else {
+		for range entry.literalCount {
+			_, end = r.skipLiteral(end)
+		}
+	}
+	reference.literalStart, reference.literalEnd = uint32(start), uint32(end)
+	return end
+}
+
+// skipLiteral returns the range of the content whose length is at offset.
+func (r *Reader) skipLiteral(offset int) (start, end int) {
+	if offset < len(r.literals) && r.literals[offset] < 0x80 {
+		return offset + 1, offset + 1 + int(r.literals[offset])
+	}
+	size, prefixSize := binary.Uvarint(r.literals[min(offset, len(r.literals)):])
+	if prefixSize <= 0 || size > MaxRequestSize {
+		return 0, len(r.literals) + 1
+	}
+	return offset + prefixSize, offset + prefixSize + int(size)
 }

@@ -2,16 +2,19 @@ package columns
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"flowdedup/internal/otlp/template"
 )
 
 const (
-	// maxRetainedSize bounds the capacity that a column keeps between requests.
-	maxRetainedSize = 1 << 20
+	packedRoom = template.MaxPackedSize + template.Padding
+	// minSpanCapacity is the number of spans by which the columns grow at least.
+	minSpanCapacity = 64
+
+	windowBits  = 10
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
 // Context is the fields of a ResourceSpans or a ScopeSpans other than its children.
@@ -20,103 +23,174 @@ type Context struct {
 	Fields []byte
 }
 
-// Writer encodes one record at a time. The zero value is ready.
+// Writer builds one Record at a time. The zero value is ready for Reset.
 type Writer struct {
-	columns [columnCount][]byte
-	// pending has the last spans, except for their literals.
-	pending pendingSpans
-	// groupStart is the index of the open group's first span.
-	groupStart int
-	compressed []byte
+	Record
+	// entryPositions is indexed by ID. It has the index in Entries plus one, or zero.
+	entryPositions          []uint16
+	traceWindow, spanWindow idWindow
+	// The buffers hold the encoded columns.
+	groupBuffer, rowBuffer, valueBuffer, packedBlock, literalBlock []byte
 }
 
 // Reset starts a record.
 func (w *Writer) Reset() {
-	for index, column := range w.columns {
-		if w.columns[index] = column[:0]; cap(column) > maxRetainedSize {
-			w.columns[index], w.compressed = nil, nil
-		}
+	for _, entry := range w.Entries {
+		w.entryPositions[entry.ID] = 0
 	}
-	w.groupStart = 0
-	w.pending.reset()
+	w.reset()
+	if w.Spans == nil {
+		w.traceIDs, w.spanIDs, w.groupBuffer, w.rowBuffer, w.valueBuffer = nil, nil, nil, nil, nil
+	}
+	w.traceIDs, w.spanIDs = w.traceIDs[:0], w.spanIDs[:0]
+	w.packed, w.literals = slices.Grow(emptyBuffer(w.packed), packedRoom), emptyBuffer(w.literals)
+	w.packedBlock, w.literalBlock = emptyBuffer(w.packedBlock), emptyBuffer(w.literalBlock)
 }
 
 // BeginGroup sets the resource and the scope of the next spans. resource is nil if it is that of the previous group.
 // The literal buffer keeps its first literalSize bytes.
 func (w *Writer) BeginGroup(resource, scope *Context, literalSize int) {
-	w.endGroup()
-	if resource == nil {
-		resource = &Context{ID: sameResource}
+	group := Group{HasNewResource: resource != nil, Start: uint32(len(w.Spans))}
+	if resource != nil {
+		group.Resource = w.addContext(resource, literalSize)
+	} else {
+		group.Resource = w.Groups[len(w.Groups)-1].Resource
 	}
-	for _, context := range [...]*Context{resource, scope} {
-		groups := binary.AppendUvarint(w.columns[groupColumn], uint64(context.ID))
-		if context.ID == Inline {
-			groups = binary.AppendUvarint(groups, uint64(len(context.Fields)))
-			literals := w.columns[literalColumn]
-			extended := slices.Insert(literals[:len(literals)+literalSize], len(literals), context.Fields...)
-			w.columns[literalColumn] = extended[:len(extended)-literalSize]
-		}
-		w.columns[groupColumn] = groups
-	}
+	group.Scope = w.addContext(scope, literalSize)
+	w.Groups = append(w.Groups, group)
 }
 
-func (w *Writer) endGroup() {
-	if end := len(w.columns[rowColumn])/rowSize + int(w.pending.count); len(w.columns[groupColumn]) > 0 {
-		w.columns[groupColumn] = binary.AppendUvarint(w.columns[groupColumn], uint64(end-w.groupStart))
-		w.groupStart = end
+func (w *Writer) addContext(context *Context, pendingSize int) Reference {
+	reference := Reference{EntryIndex: w.useEntry(Entry{ID: context.ID})}
+	if context.ID == Inline {
+		w.insertLiteral(&reference, context.Fields, pendingSize)
 	}
+	return reference
+}
+
+// insertLiteral adds content with its length, before the first pendingSize bytes of the literal buffer.
+func (w *Writer) insertLiteral(reference *Reference, content []byte, pendingSize int) {
+	var buffer [binary.MaxVarintLen32]byte
+	prefix, start := binary.AppendUvarint(buffer[:0], uint64(len(content))), len(w.literals)
+	end := start + len(prefix) + len(content)
+	extended := slices.Grow(w.literals[:start+pendingSize], end-start)[:end+pendingSize]
+	copy(extended[end:], extended[start:start+pendingSize])
+	w.literals = append(append(extended[:start], prefix...), content...)
+	reference.literalStart, reference.literalEnd = uint32(end-len(content)), uint32(end)
+}
+
+// useEntry returns the index in Entries of the entry with the ID of entry, which it adds if necessary.
+func (w *Writer) useEntry(entry Entry) uint32 {
+	if addedCount := int(entry.ID) + 1 - len(w.entryPositions); addedCount > 0 {
+		w.entryPositions = append(w.entryPositions, make([]uint16, addedCount)...)
+	}
+	position := &w.entryPositions[entry.ID]
+	if *position == 0 {
+		w.Entries = append(w.Entries, entry)
+		*position = uint16(len(w.Entries))
+	}
+	if used := &w.Entries[*position-1]; used.packedSize != entry.packedSize {
+		used.packedSize = variableSize
+	}
+	return uint32(*position - 1)
 }
 
 // GetPackedBuffer returns the buffer to which a template.Matcher must write the next span's packed values.
 func (w *Writer) GetPackedBuffer() *[packedRoom]byte {
-	return (*[packedRoom]byte)(w.pending.packed[w.pending.packedSize%pendingPackedSize:])
+	return (*[packedRoom]byte)(w.packed[len(w.packed):cap(w.packed)])
 }
 
 // GetLiteralBuffer returns the buffer to which a template.Matcher must write the literals of the next span.
 func (w *Writer) GetLiteralBuffer(spanSize int) []byte {
-	literals := &w.columns[literalColumn]
-	if cap(*literals)-len(*literals) < spanSize+template.Padding {
-		*literals = append(*literals, make([]byte, spanSize+template.Padding)...)[:len(*literals)]
+	if cap(w.literals)-len(w.literals) < spanSize+template.Padding {
+		w.literals = append(w.literals, make([]byte, spanSize+template.Padding)...)[:len(w.literals)]
 	}
-	return (*literals)[len(*literals):]
+	return w.literals[len(w.literals):]
 }
 
-// PrepareInlineSpan takes the place of a template.Matcher for a span whose ID is Inline.
-func (w *Writer) PrepareInlineSpan(span []byte, traceID *[traceIDSize]byte) template.Match {
-	copy(w.GetLiteralBuffer(len(span))[:len(span)], span)
-	time := w.pending.startTime
-	return template.Match{TraceID: *traceID, StartTime: time, EndTime: time, LiteralSize: len(span)}
+// GetPendingLiterals returns the literals of match, which is not added yet.
+func (w *Writer) GetPendingLiterals(match *template.Match) []byte {
+	return w.literals[len(w.literals):][:match.LiteralSize]
 }
 
-// AddSpan adds a span of the template id, whose packed values and literals are in their buffers.
-func (w *Writer) AddSpan(id EntryID, match *template.Match) {
-	w.columns[literalColumn] = w.columns[literalColumn][:len(w.columns[literalColumn])+match.LiteralSize]
-	if w.pending.addSpan(id, match); w.pending.count == maxPendingSpans {
-		w.pending.moveTo(&w.columns)
+// AddInlineSpan adds a span that has no template.
+func (w *Writer) AddInlineSpan(span []byte, traceID *[traceIDSize]byte) {
+	match := template.Match{TraceID: *traceID}
+	if len(w.Spans) > 0 {
+		match.StartTime = w.Spans[len(w.Spans)-1].startTime
+		match.EndTime = match.StartTime
 	}
+	w.AddSpan(Inline, 0, &match)
+	w.insertLiteral(&w.Spans[len(w.Spans)-1].Reference, span, 0)
 }
 
-// Finish returns the record in the capacity of output, or nil if it does not fit.
-func (w *Writer) Finish(output []byte, generation uint32) []byte {
-	w.endGroup()
-	w.pending.moveTo(&w.columns)
-	columns, size := w.columns, generationSize
-	if literals := columns[literalColumn]; len(literals) > 0 {
-		w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], literals)
-		columns[literalColumn] = w.compressed
+// AddSpan adds a span of the template id, whose packed values and slotCount literals are in their buffers.
+func (w *Writer) AddSpan(id EntryID, slotCount int, match *template.Match) {
+	count := len(w.Spans)
+	if count == cap(w.Spans) || cap(w.packed)-len(w.packed) < 2*packedRoom {
+		w.growColumns(match.PackedSize)
 	}
-	for _, column := range columns {
-		size += binary.MaxVarintLen32 + len(column)
-	}
-	if size > cap(output) {
-		return nil
-	}
-	output = binary.LittleEndian.AppendUint32(output[:0], generation)
-	for _, column := range columns[:literalColumn] {
-		output = binary.AppendUvarint(output, uint64(len(column)))
-	}
-	for _, column := range columns {
-		output = append(output, column...)
-	}
-	return output
+	w.Spans = w.Spans[:count+1]
+	span := &w.Spans[count]
+	span.EntryIndex = w.useEntry(Entry{id, uint8(match.PackedSize), uint8(slotCount)})
+	span.literalStart, span.literalEnd = uint32(len(w.literals)), uint32(len(w.literals)+match.LiteralSize)
+	span.packedStart, span.packedEnd = uint32(len(w.packed)), uint32(len(w.packed)+match.PackedSize)
+	w.literals, w.packed = w.literals[:span.literalEnd], w.packed[:span.packedEnd]
+	span.startTime, span.endTime = match.StartTime, match.EndTime
+	span.TraceIndex = w.addTraceID(&match.TraceID)
+	span.spanIndex = w.addSpanID(match.SpanID)
+	span.parentIndex = w.addSpanID(match.ParentID)
+	w.Groups[len(w.Groups)-1].End = uint32(count + 1)
+}
+
+// growColumns keeps the first pendingSize bytes of the packed buffer.
+func (w *Writer) growColumns(pendingSize int) {
+	w.Spans = slices.Grow(w.Spans, minSpanCapacity)
+	w.traceIDs = slices.Grow(w.traceIDs, cap(w.Spans)*traceIDSize-len(w.traceIDs))
+	w.spanIDs = slices.Grow(w.spanIDs, 2*cap(w.Spans)*spanIDSize-len(w.spanIDs))
+	w.packed = slices.Grow(w.packed[:len(w.packed)+pendingSize], 2*packedRoom)[:len(w.packed)]
+}
+
+// addTraceID returns the index of id in its column. It does not branch on whether id is new, which is unpredictable.
+func (w *Writer) addTraceID(id *[traceIDSize]byte) uint32 {
+	count, column := uint32(len(w.traceIDs)/traceIDSize), w.traceIDs[:len(w.traceIDs)+traceIDSize]
+	*(*[traceIDSize]byte)(column[len(w.traceIDs):]) = *id
+	low, high := binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
+	position, index := w.traceWindow.findCandidate(low+bits.ReverseBytes64(high), count)
+	other := (*[traceIDSize]byte)(column[index*traceIDSize:])
+	difference := (binary.LittleEndian.Uint64(other[:]) ^ low) | (binary.LittleEndian.Uint64(other[8:]) ^ high)
+	*position = selectIndex(index, count, difference)
+	w.traceIDs = column[:max(count, *position+1)*traceIDSize]
+	return *position
+}
+
+// addSpanID is addTraceID for a span ID or a parent ID.
+func (w *Writer) addSpanID(id uint64) uint32 {
+	count, column := uint32(len(w.spanIDs)/spanIDSize), w.spanIDs[:len(w.spanIDs)+spanIDSize]
+	binary.BigEndian.PutUint64(column[len(w.spanIDs):], id)
+	position, index := w.spanWindow.findCandidate(id, count)
+	*position = selectIndex(index, count, binary.BigEndian.Uint64(column[index*spanIDSize:])^id)
+	w.spanIDs = column[:max(count, *position+1)*spanIDSize]
+	return *position
+}
+
+// idWindow has indexes in a column by the hash of their IDs. It needs no reset, because each hit is verified.
+type idWindow [1 << windowBits]uint32
+
+// findCandidate returns the element for key, and its value if that is within maxDistance before count, or else count.
+func (w *idWindow) findCandidate(key uint64, count uint32) (position *uint32, index uint32) {
+	position = &w[key*goldenRatio>>(64-windowBits)]
+	distance := count - *position
+	return position, count - distance&uint32((int64(distance)-(maxDistance+1))>>63)
+}
+
+// selectIndex returns index if difference is zero, and otherwise count.
+func selectIndex(index, count uint32, difference uint64) uint32 {
+	return count - (count-index)&uint32(maskIfZero(difference))
+}
+
+// maskIfZero returns all ones for zero, and otherwise zero.
+func maskIfZero(value uint64) uint64 {
+	_, borrow := bits.Sub64(value, 1, 0)
+	return -borrow
 }

@@ -1,18 +1,17 @@
 package frame
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"math"
 	"os"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
@@ -20,68 +19,96 @@ import (
 	"flowdedup/internal/testkit/loadgen"
 )
 
-// benchmarkLoad is the interleaved traffic of one node's hosts.
+// epochSpanCount is the spans of one log of a node at 200,000 spans/s.
+const epochSpanCount = 200_000
+
+// benchmarkLoad is the interleaved traffic of one node's hosts. The requests from firstMeasured on are measured.
 type benchmarkLoad struct {
-	node      *testNode
-	agents    []*testAgent
-	requests  [][]byte
-	hosts     []int
-	spanCount int
+	node          *testNode
+	agents        []*testAgent
+	requests      [][]byte
+	hosts         []int
+	spanCounts    []int
+	firstMeasured int
 }
 
 func generateLoad(b *testing.B, config loadgen.Config) *benchmarkLoad {
-	const hostCount, spanCount = 100, 600_000
 	load := &benchmarkLoad{node: newTestNode(newDefaultRules(), 0)}
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 	var mutex sync.Mutex
-	config.Endpoints, config.Rate, config.Seed, config.Hosts = []string{"127.0.0.1:0"}, 500_000, 1, hostCount
-	config.Encoder, config.Services, config.Flows = loadgen.EncoderGo, hostCount, 3000
+	spanCount := 0
+	config.Endpoints, config.Rate, config.Seed, config.Encoder = []string{"127.0.0.1:0"}, 500_000, 1, loadgen.EncoderGo
+	config.Hosts, config.Services = cmp.Or(config.Hosts, 100), cmp.Or(config.Services, 100)
+	config.Flows = cmp.Or(config.Flows, 3000)
 	config.Sender = loadgen.SenderFunc(func(_ context.Context, host int, body []byte) loadgen.Response {
+		var batch summary.Batch
+		_, _ = load.node.scanner.Scan(body, load.node.rules, &batch)
 		mutex.Lock()
 		defer mutex.Unlock()
-		load.requests = append(load.requests, append(make([]byte, 0, len(body)+template.Padding), body...))
-		load.hosts = append(load.hosts, host)
-		if len(load.requests)*config.BatchSize >= spanCount {
+		if spanCount >= 6*epochSpanCount {
 			cancel()
+			return loadgen.Response{Outcome: loadgen.OutcomeAcknowledged}
 		}
+		load.requests = append(load.requests, append(make([]byte, 0, len(body)+template.Padding), body...))
+		load.hosts, load.spanCounts = append(load.hosts, host), append(load.spanCounts, batch.SpanCount)
+		spanCount += batch.SpanCount
 		return loadgen.Response{Outcome: loadgen.OutcomeAcknowledged}
 	})
 	generator, err := loadgen.New(config)
 	require.NoError(b, err)
 	require.NoError(b, generator.Run(ctx))
 	masker := mask.New(mask.Config{})
-	for range hostCount {
+	for range config.Hosts {
 		load.agents = append(load.agents, load.node.newAgent(masker))
 	}
-	for index, request := range load.requests {
-		agent := load.agents[load.hosts[index]]
-		var batch summary.Batch
-		result, err := agent.EncodeRequest(request, &batch)
-		require.NoError(b, err)
-		requireSummarized(b, agent, result.Frame)
-		load.spanCount += batch.SpanCount
-	}
+	load.firstMeasured = len(load.requests) * 2 / 3
 	return load
 }
 
-// measurePerSpan also reports the fastest pass, which other load on the machine affects less.
-func (l *benchmarkLoad) measurePerSpan(b *testing.B, messages [][]byte, process func(index int) error) {
-	fastestPass := time.Duration(math.MaxInt64)
-	for b.Loop() {
-		start := time.Now()
-		for index := range l.requests {
-			if err := process(index); err != nil {
-				b.Fatal(err)
-			}
+// measurePerSpan processes each request once, so it includes what is still learned. process returns the bytes that were
+// sent, and what is logged.
+func (l *benchmarkLoad) measurePerSpan(b *testing.B, process func(index int) (sentSize int, logged otlp.Payload)) {
+	var start time.Time
+	var spanCount, epochEnd, sentSize, recordSize, definitionSize int
+	defined := map[*otlp.Dictionary]*columns.EntrySet{}
+	missing := map[*otlp.Dictionary][]columns.EntryID{}
+	for index := range l.requests {
+		if index == l.firstMeasured {
+			start, spanCount, epochEnd, sentSize, recordSize, definitionSize = time.Now(), 0, 0, 0, 0, 0
 		}
-		fastestPass = min(fastestPass, time.Since(start))
+		if spanCount >= epochEnd {
+			clear(defined)
+			epochEnd += epochSpanCount
+		}
+		size, payload := process(index)
+		sentSize, recordSize, spanCount = sentSize+size, recordSize+len(payload.Data), spanCount+l.spanCounts[index]
+		if dictionary := payload.Dictionary; dictionary != nil {
+			if defined[dictionary] == nil {
+				defined[dictionary] = new(columns.EntrySet)
+			}
+			missing[dictionary] = defined[dictionary].AppendMissing(missing[dictionary], payload.Data)
+			bufferpool.Put(payload.Data)
+		}
+		// An epoch has 20 blocks.
+		if spanCount%(epochSpanCount/20) < l.spanCounts[index] {
+			for dictionary, ids := range missing {
+				definitions := dictionary.EncodeDefinitions(ids)
+				definitionSize += len(definitions)
+				bufferpool.Put(definitions)
+			}
+			clear(missing)
+		}
 	}
-	b.ReportMetric(float64(fastestPass.Nanoseconds())/float64(l.spanCount), "min-ns/span")
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*l.spanCount), "ns/span")
-	b.ReportMetric(float64(len(bytes.Join(messages, nil)))/float64(l.spanCount), "B/span")
+	for unit, total := range map[string]int{
+		"ns": int(time.Since(start)), "sent-B": sentSize, "record-B": recordSize, "definition-B": definitionSize,
+	} {
+		b.ReportMetric(float64(total)/float64(spanCount), unit+"/span")
+	}
+	b.ReportMetric(0, "ns/op")
 }
 
+// measureFrames takes the time of the node alone.
 func (l *benchmarkLoad) measureFrames(b *testing.B) {
 	var frames [][]byte
 	for index, request := range l.requests {
@@ -93,62 +120,52 @@ func (l *benchmarkLoad) measureFrames(b *testing.B) {
 	input := Input{
 		Rules: l.node.rules, Batch: new(summary.Batch), Quota: l.node.NewQuota(), Allocator: otlp.PoolAllocator{},
 	}
-	l.measurePerSpan(b, frames, func(index int) error {
+	l.measurePerSpan(b, func(index int) (int, otlp.Payload) {
 		input.Frame = frames[index]
 		decoder, err := l.node.OpenFrame(input)
 		if err != nil {
-			return err
+			b.Fatal(err)
 		}
 		defer decoder.Close()
 		if _, isValid := decoder.Summarize(); !isValid {
 			b.Fatal("the frame needs a scan")
 		}
-		payload, err := decoder.BuildPayload()
-		bufferpool.Put(payload.Data)
-		return err
+		payload, _ := decoder.BuildPayload()
+		return len(input.Frame), payload
 	})
 }
 
-func (l *benchmarkLoad) measureZstd(b *testing.B) {
-	compressor, err := zstd.NewWriter(nil)
-	require.NoError(b, err)
-	var payloads [][]byte
-	for _, request := range l.requests {
-		payloads = append(payloads, compressor.EncodeAll(request, nil))
-	}
+// measureScan copies each request, as its decompression would, so that it is in the processor's cache.
+func (l *benchmarkLoad) measureScan(b *testing.B) {
 	var batch summary.Batch
-	dictionary, output := l.node.dictionaries.GetDictionary(l.node.rules), make([]byte, MaxRequestSize)
-	l.measurePerSpan(b, payloads, func(index int) error {
-		request, release, err := otlp.Decompress(otlp.Zstd, payloads[index])
-		if err == nil {
-			_, _, err = l.node.scanner.ScanAndEncode(request, l.node.rules, &batch, dictionary, output)
+	dictionary, request := new(otlp.Dictionaries).GetDictionary(l.node.rules), make([]byte, MaxRequestSize)
+	l.measurePerSpan(b, func(index int) (int, otlp.Payload) {
+		request = append(request[:0], l.requests[index]...)
+		output := bufferpool.Get(2 * len(request))
+		_, record, err := l.node.scanner.ScanAndEncode(request, l.node.rules, &batch, dictionary, output)
+		if err != nil {
+			b.Fatal(err)
 		}
-		release()
-		return err
+		return len(request), otlp.Payload{Data: record, Dictionary: dictionary}
 	})
 }
 
 func (l *benchmarkLoad) measureAgent(b *testing.B) {
 	var batch summary.Batch
-	l.measurePerSpan(b, l.requests, func(index int) error {
+	var request []byte
+	l.measurePerSpan(b, func(index int) (int, otlp.Payload) {
 		agent := l.agents[l.hosts[index]]
-		result, err := agent.EncodeRequest(l.requests[index], &batch)
-		if err == nil {
-			agent.session.BuildMessage(result.Frame)
+		request = append(request[:0], l.requests[index]...)
+		result, err := agent.EncodeRequest(request, &batch)
+		if err != nil {
+			b.Fatal(err)
 		}
-		return err
+		message := agent.session.BuildMessage(result.Frame)
+		return len(message.Header) + len(message.Record), otlp.Payload{}
 	})
 }
 
-// measureSeparateMasking is the alternative to the check of the record in measureAgent.
-func (l *benchmarkLoad) measureSeparateMasking(b *testing.B) {
-	masker := mask.New(mask.Config{})
-	l.measurePerSpan(b, l.requests, func(index int) error {
-		_, err := masker.MaskRequest(l.requests[index])
-		return err
-	})
-}
-
+// BenchmarkFrames needs -benchtime 1x.
 func BenchmarkFrames(b *testing.B) {
 	const directory = "../../../../shared/data/"
 	captures := []string{directory + "astronomy-oteltraces.zst", directory + "elastic-otel-demo.jsonl"}
@@ -158,6 +175,8 @@ func BenchmarkFrames(b *testing.B) {
 	}{
 		{"generated-512", loadgen.Config{BatchSize: 512}},
 		{"generated-32", loadgen.Config{BatchSize: 32}},
+		{"target", loadgen.Config{Profile: loadgen.ProfileTarget, Hosts: 400, Services: 200}},
+		{"fleet", loadgen.Config{Profile: loadgen.ProfileTarget, Hosts: 400, Services: 20_000, Flows: 100_000}},
 		{"captured-512", loadgen.Config{BatchSize: 512, Profile: loadgen.ProfileCapture, Captures: captures}},
 		{"captured-32", loadgen.Config{BatchSize: 32, Profile: loadgen.ProfileCapture, Captures: captures}},
 	} {
@@ -169,9 +188,8 @@ func BenchmarkFrames(b *testing.B) {
 			}
 			load := generateLoad(b, variant.config)
 			b.Run("node-frame", load.measureFrames)
-			b.Run("node-zstd", load.measureZstd)
+			b.Run("node-scan", load.measureScan)
 			b.Run("agent", load.measureAgent)
-			b.Run("MaskRequest", load.measureSeparateMasking)
 		})
 	}
 }

@@ -27,8 +27,10 @@ type Decoder struct {
 	allocator otlp.Allocator
 	batch     *summary.Batch
 	target    *dictionary
-	record    []byte
-	// entries is indexed by the record's IDs. ids has their IDs in target.
+	// listing and body are the parts of the record.
+	listing columns.Listing
+	body    []byte
+	// entries is indexed like listing. ids has their IDs in target.
 	entries []*entry
 	ids     []columns.EntryID
 	// definitions is from allocator. hasExternalEntries is true if an entry refers to it, and is not in target.
@@ -53,8 +55,8 @@ type Input struct {
 // decoders pools *Decoder.
 var decoders = sync.Pool{New: func() any { return new(Decoder) }}
 
-// noEntry stands for an ID that names none. It is constant.
-var noEntry = new(entry)
+// inlineEntry stands for columns.Inline. It is constant.
+var inlineEntry = new(entry)
 
 // OpenFrame resolves the entries of a frame, and adds its new ones to the store. The caller must close the result.
 func (s *Store) OpenFrame(input Input) (*Decoder, error) {
@@ -71,20 +73,21 @@ func (s *Store) OpenFrame(input Input) (*Decoder, error) {
 func (d *Decoder) Close() {
 	d.allocator.Free(d.definitions)
 	clear(d.entries)
-	_ = d.reader.Reset(nil) // It drops the frame, and fails.
-	d.allocator, d.batch, d.target, d.record, d.definitions, d.hasExternalEntries = nil, nil, nil, nil, nil, false
+	d.reader.Release()
+	d.allocator, d.batch, d.target, d.listing, d.body = nil, nil, nil, nil, nil
+	d.definitions, d.hasExternalEntries = nil, false
 	decoders.Put(d)
 }
 
 func (d *Decoder) open(store *Store, input Input) error {
-	ids, compressed, err := d.splitFrame(input.Frame)
+	compressed, err := d.splitFrame(input.Frame)
 	if err != nil {
 		return err
 	}
 	if err := d.validator.Reset(input.Rules, input.Batch); err != nil {
 		return err
 	}
-	targetID := decodeDictionaryID(input.Frame[1:])
+	targetID := dictionaryID{binary.LittleEndian.Uint64(input.Frame[processOffset:]), d.listing.GetGeneration()}
 	d.target = store.findDictionary(targetID, input.Rules, len(compressed) > 0)
 	if d.target == nil {
 		return ErrUnknownDictionary
@@ -96,47 +99,41 @@ func (d *Decoder) open(store *Store, input Input) error {
 	if targetID != (dictionaryID{}) {
 		known = d.target.getEntries()
 	}
-	return d.resolveEntries(ids, known, func(use role, content []byte) *entry {
+	return d.resolveEntries(known, func(use role, content []byte) *entry {
 		return store.internEntry(d.target, use, content, input.Quota, &d.validator)
 	})
 }
 
-// splitFrame sets RequestSize and record, and returns the table of IDs and the compressed definitions.
-func (d *Decoder) splitFrame(frame []byte) (ids, compressed []byte, err error) {
+// splitFrame sets RequestSize, listing and body, and returns the compressed definitions.
+func (d *Decoder) splitFrame(frame []byte) (compressed []byte, err error) {
 	if len(frame) > 0 && frame[0] != Version {
-		return nil, nil, newFormatError("its version is %d, expected %d", frame[0], Version)
+		return nil, newFormatError("its version is %d, expected %d", frame[0], Version)
 	}
 	if len(frame) < headerSize {
-		return nil, nil, newFormatError("it has %d bytes, fewer than a header's %d", len(frame), headerSize)
+		return nil, newFormatError("it has %d bytes, fewer than a header's %d", len(frame), headerSize)
 	}
 	requestSize := binary.LittleEndian.Uint32(frame[requestSizeOffset:])
-	entryCount := int(binary.LittleEndian.Uint16(frame[entryCountOffset:]))
-	compressedSize, body := binary.LittleEndian.Uint32(frame[definitionsSizeOffset:]), frame[headerSize:]
-	switch {
-	case requestSize > MaxRequestSize:
-		return nil, nil, newFormatError("its request has %d bytes, above the limit of %d", requestSize, MaxRequestSize)
-	case entryCount > maxEntryCount:
-		return nil, nil, newFormatError("it has %d entries, above the limit of %d", entryCount, maxEntryCount)
-	case int64(entryCount*idSize)+int64(compressedSize) > int64(len(body)):
-		return nil, nil, newFormatError("its entries and definitions exceed its %d bytes", len(frame))
+	compressedSize, rest := binary.LittleEndian.Uint32(frame[definitionsSizeOffset:]), frame[headerSize:]
+	if requestSize > MaxRequestSize {
+		return nil, newFormatError("its request has %d bytes, above the limit of %d", requestSize, MaxRequestSize)
 	}
-	ids, body = body[:entryCount*idSize], body[entryCount*idSize:]
-	d.RequestSize, d.record = int(requestSize), body[compressedSize:]
-	return ids, body[:compressedSize], d.resetReader()
+	d.listing, d.body, err = columns.CutListing(rest[min(int64(compressedSize), int64(len(rest))):])
+	if err != nil {
+		return nil, newFormatError("its definitions and entries exceed its %d bytes", len(frame))
+	}
+	if entryCount := d.listing.GetCount(); entryCount > maxEntryCount {
+		return nil, newFormatError("it has %d entries, above the limit of %d", entryCount, maxEntryCount)
+	}
+	d.RequestSize = int(requestSize)
+	return rest[:compressedSize], nil
 }
 
-func (d *Decoder) resetReader() error {
-	if err := d.reader.Reset(d.record); err != nil {
-		return newFormatError("%w", err)
+// decodeRecord fills reader.
+func (d *Decoder) decodeRecord() error {
+	if err := d.reader.DecodeBody(d.listing, d.body, d.RequestSize); err != nil {
+		return err
 	}
-	literalSize, err := d.reader.GetLiteralSize()
-	if err != nil {
-		return newFormatError("%w", err)
-	}
-	if literalSize > d.RequestSize {
-		return newFormatError("its literals have %d bytes, more than its request's %d", literalSize, d.RequestSize)
-	}
-	return nil
+	return d.reader.ExpandValues()
 }
 
 func (d *Decoder) decompressDefinitions(compressed []byte) error {
@@ -161,18 +158,21 @@ func (d *Decoder) decompressDefinitions(compressed []byte) error {
 }
 
 // resolveEntries sets entries, ids and Receipt. known has the entries that the frame may refer to, by ID.
-func (d *Decoder) resolveEntries(ids []byte, known []*entry, intern func(role, []byte) *entry) error {
-	d.entries, d.ids = append(d.entries[:0], noEntry, noEntry), append(d.ids[:0], columns.Inline, columns.Inline)
+func (d *Decoder) resolveEntries(known []*entry, intern func(role, []byte) *entry) error {
+	d.entries, d.ids = d.entries[:0], d.ids[:0]
 	d.Receipt = d.target.id.appendTo(make([]byte, 0, dictionaryIDSize))
 	definitions := d.definitions
-	for index := range len(ids) / idSize {
-		id := decodeEntryID(ids, index)
-		if id != columns.Inline {
-			if id < columns.FirstEntryID || int(id) >= len(known) {
-				return newFormatError("entry %d has the ID %d, which its dictionary lacks", index, id)
+	for index := range d.listing.GetCount() {
+		if id := d.listing.GetID(index); id != columns.Undefined {
+			found := inlineEntry
+			if id != columns.Inline {
+				if int(id) >= len(known) {
+					return newFormatError("entry %d has the ID %d, which its dictionary lacks", index, id)
+				}
+				found = known[id]
 			}
-			prefetch.LoadValue(known[id])
-			d.entries, d.ids = append(d.entries, known[id]), append(d.ids, id)
+			prefetch.LoadValue(found)
+			d.entries, d.ids = append(d.entries, found), append(d.ids, id)
 			continue
 		}
 		content, size := protowire.ConsumeBytes(definitions[min(1, len(definitions)):])
@@ -190,21 +190,28 @@ func (d *Decoder) resolveEntries(ids []byte, known []*entry, intern func(role, [
 	return nil
 }
 
-// findEntry returns nil unless the record's id names an entry with that use.
-func (d *Decoder) findEntry(id columns.EntryID, use role) *entry {
-	if int(id) < len(d.entries) && d.entries[id].role == use {
-		return d.entries[id]
-	}
-	return nil
-}
-
 // readContext returns the fields of a resource or a scope.
 func (d *Decoder) readContext(context columns.Reference, use role) ([]byte, error) {
-	if context.ID == columns.Inline {
-		return d.reader.GetLiterals(context)
+	found := d.entries[context.EntryIndex]
+	if found == inlineEntry {
+		return d.reader.GetLiterals(context), nil
 	}
-	if found := d.findEntry(context.ID, use); found != nil {
-		return found.content, nil
+	if found.role != use {
+		return nil, fmt.Errorf("a group refers to entry %d, which lacks the role %d", context.EntryIndex, use)
 	}
-	return nil, fmt.Errorf("a group refers to ID %d, which is no entry with role %d", context.ID, use)
+	return found.content, nil
+}
+
+// iterateResources yields the groups of each ResourceSpans.
+func (d *Decoder) iterateResources(yield func([]columns.Group) bool) {
+	for groups := d.reader.Groups; len(groups) > 0; {
+		count := 1
+		for count < len(groups) && !groups[count].HasNewResource {
+			count++
+		}
+		if !yield(groups[:count]) {
+			return
+		}
+		groups = groups[count:]
+	}
 }

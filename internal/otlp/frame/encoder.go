@@ -12,20 +12,16 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-const (
-	// encoderDictionarySize holds about 3,000 templates.
-	encoderDictionarySize = 4 << 20
-	// maxRecordExcess is the size by which a record may exceed its request, as that of a few new spans does.
-	maxRecordExcess = 256
-)
+// encoderDictionarySize holds about 2,000 templates.
+const encoderDictionarySize = 4 << 20
 
 // noRules is constant.
 var noRules = model.EpochRules{Current: new(model.IdentityRules)}
 
 // Frame is an immutable encoding of a request, for any number of Sessions.
 type Frame struct {
-	// record refers to entries[index] as index + columns.FirstEntryID.
-	record      []byte
+	// body is the part of the record after its listing, whose elements entries has.
+	body        []byte
 	entries     []frameEntry
 	dictionary  *otlp.Dictionary
 	requestSize int
@@ -86,7 +82,7 @@ func (e *Encoder) EncodeRequest(request []byte, batch *summary.Batch) (result Re
 	if result.MaskedRequest != nil {
 		result.ScanResult, err = e.scanRequest(result.MaskedRequest, batch, builder)
 	}
-	if err == nil && builder.record != nil {
+	if err == nil && builder.hasRecord && len(builder.Entries) <= maxEntryCount {
 		result.Frame = builder.buildFrame()
 	}
 	return result, err
@@ -98,19 +94,17 @@ func (e *Encoder) scanRequest(
 ) (result otlp.ScanResult, err error) {
 	rules := e.rules.Load()
 	if rules == nil || len(request) > MaxRequestSize {
-		builder.record = nil
+		builder.hasRecord = false
 		return e.scanner.Scan(request, noRules, batch)
 	}
-	builder.dictionary = e.dictionaries.GetDictionary(model.EpochRules{Current: rules})
-	builder.buffer, builder.requestSize = slices.Grow(builder.buffer, len(request)+maxRecordExcess), len(request)
-	output := builder.buffer[: 0 : len(request)+maxRecordExcess]
-	result, builder.record, err = e.scanner.EncodeLosslessly(request, batch, builder.dictionary, output)
+	builder.dictionary, builder.requestSize = e.dictionaries.GetDictionary(model.EpochRules{Current: rules}), len(request)
+	result, builder.hasRecord, err = e.scanner.EncodeLosslessly(request, batch, builder.dictionary, &builder.Writer)
 	return result, err
 }
 
 // maskRequest returns nil if request, which builder has, needs no masking.
 func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) ([]byte, error) {
-	if builder.record != nil && !e.checker.HasCardNumber(builder.record, builder.dictionary) {
+	if builder.hasRecord && !e.checker.HasCardNumber(&builder.Record, builder.dictionary) {
 		return nil, nil
 	}
 	masked, err := e.masker.MaskRequest(request)
@@ -123,51 +117,27 @@ func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) ([]byte, er
 // frameBuilders pools *frameBuilder.
 var frameBuilders = sync.Pool{New: func() any { return new(frameBuilder) }}
 
-// frameBuilder turns a record with the IDs of an encoder's dictionary into a Frame.
+// frameBuilder has the record of a request, with the IDs of dictionary.
 type frameBuilder struct {
-	// record is nil, or in the capacity of buffer.
-	record, buffer []byte
-	dictionary     *otlp.Dictionary
-	requestSize    int
-	// ids maps the IDs of dictionary to those of the frame. It is columns.Inline except for entries.
-	ids     []columns.EntryID
-	entries []frameEntry
+	columns.Writer
+	hasRecord   bool
+	dictionary  *otlp.Dictionary
+	requestSize int
 }
 
-// buildFrame returns nil if the record has too many entries.
 func (b *frameBuilder) buildFrame() *Frame {
-	var reader columns.Reader
-	_ = reader.Reset(b.record)
-	for reader.ReadGroup() {
-		b.addEntry(reader.Resource.ID, resourceRole)
-		b.addEntry(reader.Scope.ID, scopeRole)
+	entries := make([]frameEntry, len(b.Entries))
+	for index, entry := range b.Entries {
+		entries[index] = frameEntry{entry.ID, templateRole}
 	}
-	for id := range reader.IterateTemplateIDs {
-		b.addEntry(id, templateRole)
+	for _, group := range b.Groups {
+		entries[group.Resource.EntryIndex].role, entries[group.Scope.EntryIndex].role = resourceRole, scopeRole
 	}
-	if len(b.entries) > maxEntryCount {
-		return nil
-	}
-	return &Frame{
-		record:  columns.AppendRenumbered(make([]byte, 0, reader.GetMaxRenumberedSize()), b.record, 0, b.ids),
-		entries: slices.Clone(b.entries), dictionary: b.dictionary, requestSize: b.requestSize,
-	}
-}
-
-func (b *frameBuilder) addEntry(id columns.EntryID, use role) {
-	if addedCount := int(id) + 1 - len(b.ids); addedCount > 0 {
-		b.ids = append(b.ids, make([]columns.EntryID, addedCount)...)
-	}
-	if b.ids[id] == columns.Inline && id != columns.Inline {
-		b.ids[id] = columns.FirstEntryID + columns.EntryID(len(b.entries))
-		b.entries = append(b.entries, frameEntry{id, use})
-	}
+	return &Frame{body: b.EncodeBody(columns.Zstd), entries: entries, dictionary: b.dictionary, requestSize: b.requestSize}
 }
 
 func (b *frameBuilder) release() {
-	for _, entry := range b.entries {
-		b.ids[entry.id] = columns.Inline
-	}
-	b.record, b.dictionary, b.entries = nil, nil, b.entries[:0]
+	b.Reset()
+	b.dictionary = nil
 	frameBuilders.Put(b)
 }

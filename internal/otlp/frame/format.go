@@ -1,8 +1,8 @@
-// Package frame encodes a request where it originates, so that a node can log it without inflating or scanning it.
+// Package frame encodes a request where it originates, so that a node can log it without scanning it.
 //
-// A frame is a record of package columns with a table of the templates, resources and scopes that it uses. An element
-// of that table is either a definition, or the ID that the node has returned for that definition in an earlier
-// receipt. So a node keeps nothing for a connection, and frames can be reordered, repeated and lost.
+// A frame is a record of package columns, and the definitions of some of its templates, resources and scopes. Each
+// other one has the ID that the node has returned for its definition in an earlier receipt. So a node keeps nothing for
+// a connection, and frames can be reordered, repeated and lost.
 // docs/formats/frames.md has the format.
 //
 // Invariants:
@@ -29,10 +29,10 @@ const (
 
 	idSize           = 2
 	dictionaryIDSize = 12
-	// The header has the version, the dictionary's ID, the request's size, the entry count and the definitions' size.
-	requestSizeOffset     = 1 + dictionaryIDSize
-	entryCountOffset      = requestSizeOffset + 4
-	definitionsSizeOffset = entryCountOffset + 2
+	// The header has the version, the ID of the node's process, the request's size and the definitions' size.
+	processOffset         = 1
+	requestSizeOffset     = processOffset + 8
+	definitionsSizeOffset = requestSizeOffset + 4
 	headerSize            = definitionsSizeOffset + 4
 )
 

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,15 +11,22 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/template"
 )
 
 // frameParts is a frame without its compression and its sizes, so that an edit reaches the rules behind those.
 type frameParts struct {
-	header, ids []byte
-	// definitions has the role and the content of each. columns ends with the literals.
+	// entrySizes has the packed size and the literal count of each entry.
+	header, listing, entrySizes []byte
+	// definitions has the role and the content of each.
 	definitions, columns [][]byte
 }
+
+// These are indexes in frameParts.columns.
+const spanIDColumn, packedColumn, literalColumn = 4, 5, 6
 
 func decompressBlock(t testing.TB, block []byte) []byte {
 	if len(block) == 0 {
@@ -36,16 +44,43 @@ func compressBlock(content []byte) []byte {
 	return s2.Encode(nil, content)
 }
 
+// decodeColumn returns the content of a block of package columns.
+func decodeColumn(t testing.TB, block []byte) []byte {
+	if len(block) == 0 {
+		return nil
+	}
+	_, prefixSize := binary.Uvarint(block[1:])
+	switch data := block[1+prefixSize:]; columns.Compression(block[0]) {
+	case columns.S2:
+		return decompressBlock(t, data)
+	case columns.Zstd:
+		content, release, err := otlp.Decompress(otlp.Zstd, data)
+		require.NoError(t, err)
+		defer release()
+		return slices.Clone(content)
+	default:
+		return slices.Clone(data)
+	}
+}
+
+func encodeColumn(content []byte) []byte {
+	if len(content) == 0 {
+		return nil
+	}
+	return append(binary.AppendUvarint([]byte{byte(columns.S2)}, uint64(len(content))), compressBlock(content)...)
+}
+
 func splitMessage(t testing.TB, message Message) (parts frameParts) {
 	header := slices.Clone(message.Header)
-	idsEnd := headerSize + idSize*int(binary.LittleEndian.Uint16(header[entryCountOffset:]))
-	parts.header, parts.ids = header[:headerSize:headerSize], header[headerSize:idsEnd:idsEnd]
-	for rest := decompressBlock(t, header[idsEnd:]); len(rest) > 0; {
+	listingStart := headerSize + int(binary.LittleEndian.Uint32(header[definitionsSizeOffset:]))
+	parts.header, parts.listing = header[:headerSize:headerSize], header[listingStart:]
+	for rest := decompressBlock(t, header[headerSize:listingStart]); len(rest) > 0; {
 		content, size := protowire.ConsumeBytes(rest[1:])
 		parts.definitions, rest = append(parts.definitions, slices.Concat(rest[:1], content)), rest[1+size:]
 	}
-	rest := message.Record[4:]
-	var sizes [6]uint64
+	parts.entrySizes = slices.Clone(message.Record[:2*columns.Listing(parts.listing).GetCount()])
+	rest := message.Record[len(parts.entrySizes):]
+	var sizes [literalColumn]uint64
 	for index := range sizes {
 		var prefixSize int
 		sizes[index], prefixSize = binary.Uvarint(rest)
@@ -54,7 +89,8 @@ func splitMessage(t testing.TB, message Message) (parts frameParts) {
 	for _, size := range sizes {
 		parts.columns, rest = append(parts.columns, slices.Clone(rest[:size])), rest[size:]
 	}
-	parts.columns = append(parts.columns, decompressBlock(t, rest))
+	parts.columns[packedColumn] = decodeColumn(t, parts.columns[packedColumn])
+	parts.columns = append(parts.columns, decodeColumn(t, rest))
 	return parts
 }
 
@@ -65,27 +101,30 @@ func (p *frameParts) joinFrame() []byte {
 		definitions = protowire.AppendBytes(append(definitions, definition[:roleSize]...), definition[roleSize:])
 	}
 	definitions = compressBlock(definitions)
-	frame := slices.Concat(p.header, p.ids, definitions, make([]byte, 4))
+	frame := slices.Concat(p.header, definitions, p.listing, p.entrySizes)
 	binary.LittleEndian.PutUint32(frame[definitionsSizeOffset:], uint32(len(definitions)))
-	for _, column := range p.columns[:6] {
+	sized := append(slices.Clone(p.columns[:packedColumn]), encodeColumn(p.columns[packedColumn]))
+	for _, column := range sized {
 		frame = binary.AppendUvarint(frame, uint64(len(column)))
 	}
-	return slices.Concat(frame, slices.Concat(p.columns[:6]...), compressBlock(p.columns[6]))
+	return slices.Concat(frame, slices.Concat(sized...), encodeColumn(p.columns[literalColumn]))
 }
 
 const editSize = 5
 
 // applyEdit interprets edit as a part, an operation, an offset of two bytes and a value.
 func (p *frameParts) applyEdit(edit []byte) {
-	part, offset := &p.ids, int(binary.LittleEndian.Uint16(edit[2:]))
+	part, offset := &p.listing, int(binary.LittleEndian.Uint16(edit[2:]))
 	switch selector := int(edit[0]); {
 	case selector < 128 && len(p.definitions) > 0:
 		part = &p.definitions[selector%len(p.definitions)]
 		if selector%2 == 0 {
 			offset %= 48 // A template starts with its parts.
 		}
-	case selector < 250:
+	case selector < 244:
 		part = &p.columns[selector%len(p.columns)]
+	case selector < 250:
+		part = &p.entrySizes
 	}
 	if len(*part) == 0 {
 		*part = []byte{edit[4]}
@@ -164,6 +203,7 @@ func TestEditedFramesAreSummarizedCorrectlyOrNotAtAll(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		for range 1000 {
 			switch received, err := sendEditedMessage(t, agent.node, message, drawEdits(random)); {
+			case errors.Is(err, ErrUnknownDictionary):
 			case err != nil:
 				require.ErrorContains(t, err, "malformed frame")
 				malformedCount++
@@ -193,15 +233,17 @@ func FuzzRawFrames(f *testing.F) {
 func TestFrameBeyondALimitGetsAnErrorThatNamesIt(t *testing.T) {
 	agent, message := buildSeedMessage(t, 1)
 	for expected, edit := range map[string]func(*frameParts){
-		"version is 2, expected 1":    func(p *frameParts) { p.header[0] = 2 },
-		"above the limit of 4194304":  func(p *frameParts) { p.header[requestSizeOffset+3] = 1 },
-		"above the limit of 8192":     func(p *frameParts) { p.header[entryCountOffset+1] = 0xff },
+		"version is 2, expected 1":   func(p *frameParts) { p.header[0] = 2 },
+		"above the limit of 4194304": func(p *frameParts) { p.header[requestSizeOffset+3] = 1 },
+		"above the limit of 8192": func(p *frameParts) {
+			p.listing = columns.AppendRecordListing(nil, 0, make([]columns.EntryID, maxEntryCount+1))
+		},
 		"exceed the limit of 4194304": func(p *frameParts) { p.definitions[0] = make([]byte, MaxRequestSize) },
-		"more than its request's":     func(p *frameParts) { p.columns[6] = make([]byte, 64<<20) },
+		"more than its request's":     func(p *frameParts) { p.columns[literalColumn] = make([]byte, 64<<20) },
 		"exceeds the declared size": func(p *frameParts) {
 			p.definitions[0] = append(p.definitions[0], make([]byte, 1<<20)...)
 		},
-		"which its dictionary lacks":  func(p *frameParts) { p.ids[0] = 2 },
+		"which its dictionary lacks":  func(p *frameParts) { p.listing[columns.GetListingSize(0)] = 2 },
 		"that this node does not use": func(p *frameParts) { p.header[1] = 2 },
 	} {
 		parts := splitMessage(t, message)
@@ -227,12 +269,14 @@ func TestCraftedValuesThatAMatcherNeverReturnsAreDeclined(t *testing.T) {
 		require.NoError(t, err)
 		return received.payload.Data != nil
 	}
-	for textSize := 100; textSize < 140; textSize++ {
-		// The attribute has 9 bytes beside the text, and a length of one byte.
-		require.Equal(t, textSize+9 < 128, isSummarized(func(p *frameParts) {
-			p.columns[6] = protowire.AppendBytes(nil, otlptest.EncodeField(1, make([]byte, textSize)))
-			p.columns[4] = binary.AppendUvarint(p.columns[4][:2], uint64(len(p.columns[6])))
-		}), textSize)
+	// The attribute has 9 bytes beside a text of under 126 bytes, and 11 beside a longer one.
+	for _, firstSize := range []int{100, template.MaxFieldSize - 30} {
+		for textSize := firstSize; textSize < firstSize+40; textSize++ {
+			require.Equal(t, textSize+11 <= template.MaxFieldSize, isSummarized(func(p *frameParts) {
+				p.columns[literalColumn] = protowire.AppendBytes(nil, otlptest.EncodeField(1, make([]byte, textSize)))
+			}), textSize)
+		}
 	}
-	require.False(t, isSummarized(func(p *frameParts) { p.columns[3][15] = 1 }), "the template has no parent ID")
+	setParentID := func(p *frameParts) { p.columns[spanIDColumn][15] = 1 }
+	require.False(t, isSummarized(setParentID), "the template has no parent ID")
 }

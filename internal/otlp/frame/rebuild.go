@@ -2,11 +2,11 @@ package frame
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/template"
 )
 
 // The tags of TracesData.resource_spans, and of the children of a ResourceSpans or a ScopeSpans.
@@ -26,8 +26,8 @@ type requestBuilder struct {
 
 // RebuildRequest returns the request that the frame stands for, in memory from the Allocator. It is not validated.
 func (d *Decoder) RebuildRequest() ([]byte, error) {
-	if err := d.resetReader(); err != nil {
-		return nil, err
+	if err := d.decodeRecord(); err != nil {
+		return nil, newFormatError("%w", err)
 	}
 	buffer, err := d.allocator.Allocate(d.RequestSize + maxPrefixesSize)
 	if err != nil {
@@ -42,36 +42,28 @@ func (d *Decoder) RebuildRequest() ([]byte, error) {
 }
 
 func (d *Decoder) writeResources(builder *requestBuilder) error {
-	reader := &d.reader
-	for hasGroup := reader.ReadGroup(); hasGroup; {
-		if !reader.HasNewResource {
-			return errors.New("its first group has no resource")
-		}
+	for groups := range d.iterateResources {
 		start := len(builder.output)
-		err := builder.addContent(d.readContext(reader.Resource, resourceRole))
-		for isFirst := true; err == nil && hasGroup && (isFirst || !reader.HasNewResource); isFirst = false {
-			err = d.writeGroup(builder)
-			hasGroup = reader.ReadGroup()
+		err := builder.addContent(d.readContext(groups[0].Resource, resourceRole))
+		for ; err == nil && len(groups) > 0; groups = groups[1:] {
+			err = d.writeGroup(builder, groups[0])
 		}
 		if err != nil {
 			return err
 		}
 		builder.encloseField(resourceSpansTag, start)
 	}
-	if !reader.IsExhausted() {
-		return errors.New("the sizes of its columns do not agree with its groups and rows")
-	}
 	return builder.addContent(nil, nil)
 }
 
-func (d *Decoder) writeGroup(builder *requestBuilder) error {
+func (d *Decoder) writeGroup(builder *requestBuilder, group columns.Group) error {
 	start := len(builder.output)
-	if err := builder.addContent(d.readContext(d.reader.Scope, scopeRole)); err != nil {
+	if err := builder.addContent(d.readContext(group.Scope, scopeRole)); err != nil {
 		return err
 	}
-	for d.reader.ReadSpan() {
+	for index := group.Start; index < group.End; index++ {
 		spanStart := len(builder.output)
-		if err := builder.addContent(d.rebuildSpan()); err != nil {
+		if err := builder.addContent(d.rebuildSpan(&d.reader.Spans[index])); err != nil {
 			return err
 		}
 		builder.encloseField(childTag, spanStart)
@@ -80,16 +72,17 @@ func (d *Decoder) writeGroup(builder *requestBuilder) error {
 	return nil
 }
 
-func (d *Decoder) rebuildSpan() ([]byte, error) {
-	literals, err := d.reader.GetLiterals(d.reader.Span)
-	if err != nil || d.reader.Span.ID == columns.Inline {
-		return literals, err
+func (d *Decoder) rebuildSpan(span *columns.Span) ([]byte, error) {
+	found, literals := d.entries[span.EntryIndex], d.reader.GetLiterals(span.Reference)
+	if found == inlineEntry {
+		return literals, nil
 	}
-	found := d.findEntry(d.reader.Span.ID, templateRole)
-	if found == nil {
-		return nil, fmt.Errorf("a span refers to ID %d, which is no template", d.reader.Span.ID)
+	if found.role != templateRole {
+		return nil, fmt.Errorf("a span refers to entry %d, which is no template", span.EntryIndex)
 	}
-	return d.rebuilder.RebuildSpan(found.content, &d.reader.Values, literals)
+	values := template.Values{Packed: d.reader.GetPacked(span)}
+	d.reader.ReadFixedValues(span, &values)
+	return d.rebuilder.RebuildSpan(found.content, &values, literals)
 }
 
 // addContent appends content, unless its reader has failed with err.

@@ -27,7 +27,8 @@ type Session struct {
 	target           dictionaryID
 }
 
-// Message is a frame as one node receives it: Header, followed by Record. Both are immutable.
+// Message is a frame as one node receives it: Header, followed by Record, which is the body of the record. Both are
+// immutable.
 type Message struct {
 	Header, Record []byte
 
@@ -51,28 +52,26 @@ func (s *Session) BuildMessage(frame *Frame) Message {
 func BuildCompleteMessage(frame *Frame) Message { return buildMessage(frame, dictionaryID{}, nil) }
 
 func buildMessage(frame *Frame, target dictionaryID, ids []columns.EntryID) Message {
-	message := Message{Record: frame.record, sourceGeneration: frame.dictionary.GetGeneration(), target: target}
-	header := target.appendTo(append(make([]byte, 0, headerSize+idSize*len(frame.entries)), Version))[:headerSize]
+	message := Message{Record: frame.body, sourceGeneration: frame.dictionary.GetGeneration(), target: target}
+	targetIDs := make([]columns.EntryID, len(frame.entries))
 	var definitions []byte
-	for _, entry := range frame.entries {
-		id := columns.Inline
+	for index, entry := range frame.entries {
 		if int(entry.id) < len(ids) {
-			id = ids[entry.id]
+			targetIDs[index] = ids[entry.id]
 		}
-		header = binary.LittleEndian.AppendUint16(header, uint16(id))
-		if id == columns.Inline {
-			message.definedIDs = append(message.definedIDs, entry.id)
+		if targetIDs[index] == columns.Inline && entry.id != columns.Inline {
+			targetIDs[index], message.definedIDs = columns.Undefined, append(message.definedIDs, entry.id)
 			definitions = protowire.AppendBytes(append(definitions, byte(entry.role)), frame.dictionary.GetDefinition(entry.id))
 		}
 	}
 	if len(definitions) > 0 {
 		definitions = s2.Encode(nil, definitions)
 	}
-	binary.LittleEndian.PutUint32(header[requestSizeOffset:], uint32(frame.requestSize))
-	binary.LittleEndian.PutUint16(header[entryCountOffset:], uint16(len(frame.entries)))
-	binary.LittleEndian.PutUint32(header[definitionsSizeOffset:], uint32(len(definitions)))
-	header = append(header, definitions...)
-	message.Header = header
+	header := append(make([]byte, 0, headerSize+len(definitions)+columns.GetListingSize(len(targetIDs))), Version)
+	header = binary.LittleEndian.AppendUint64(header, target.process)
+	header = binary.LittleEndian.AppendUint32(header, uint32(frame.requestSize))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(definitions)))
+	message.Header = columns.AppendRecordListing(append(header, definitions...), target.generation, targetIDs)
 	return message
 }
 

@@ -48,8 +48,9 @@ type Store struct {
 // dictionary is an otlp.Dictionary with the results of validating its entries.
 type dictionary struct {
 	*otlp.Dictionary
-	id        dictionaryID
-	createdAt time.Time
+	id         dictionaryID
+	createdAt  time.Time
+	isVersion5 bool
 
 	mutex sync.RWMutex
 	// entries is indexed by ID, and entriesByHash by Store.hashEntry.
@@ -131,7 +132,7 @@ func (s *Store) getOpenDictionary(rules model.EpochRules) *dictionary {
 		}
 	}
 	added := &dictionary{
-		Dictionary: s.newDictionary(rules, s.dictionarySize), createdAt: time.Now(),
+		Dictionary: s.newDictionary(rules, s.dictionarySize), createdAt: time.Now(), isVersion5: rules.IsVersion5,
 		entries: make([]*entry, columns.FirstEntryID), entriesByHash: map[uint64]*entry{},
 	}
 	added.id = dictionaryID{s.process, added.GetGeneration()}

@@ -24,7 +24,7 @@ func encodeOperations(service string, firstOperation, operationCount int) []byte
 	for operation := range operationCount {
 		name := fmt.Sprint(service, " ", firstOperation+operation)
 		spans = append(spans, bytes.Repeat(EncodeSpan(1, 1, EncodeString(5, name), EncodeFixed64(7, 1), EncodeFixed64(8, 2),
-			EncodeAttribute(9, "statement", EncodeString(1, strings.Repeat("x", 300)))), 3)...)
+			EncodeAttribute(9, "statement", EncodeString(1, strings.Repeat("x", 300)))), 6)...)
 	}
 	return EncodeField(1, EncodeResource(service), EncodeField(2, spans))
 }

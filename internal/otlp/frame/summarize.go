@@ -5,6 +5,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/template"
 )
 
 // measureField returns the size of a container's child whose content has size bytes.
@@ -13,18 +14,15 @@ func measureField(size int) int { return 1 + protowire.SizeBytes(size) }
 // Summarize fills the batch as a scan of the frame's request does, and returns that request's size. It returns false
 // if the frame is malformed, or needs the scan of RebuildRequest's result.
 func (d *Decoder) Summarize() (requestSize int, isValid bool) {
-	reader := &d.reader
-	hasGroup := reader.ReadGroup()
-	if d.hasExternalEntries || !hasGroup || !reader.HasNewResource {
+	if d.hasExternalEntries || !d.target.allowsRecords() || d.decodeRecord() != nil {
 		return 0, false
 	}
-	for hasGroup {
-		resourceSize, isValid := d.useResource()
-		for isFirst := true; isValid && hasGroup && (isFirst || !reader.HasNewResource); isFirst = false {
+	for groups := range d.iterateResources {
+		resourceSize, isValid := d.useResource(groups[0].Resource)
+		for ; isValid && len(groups) > 0; groups = groups[1:] {
 			var scopeSize int
-			scopeSize, isValid = d.summarizeGroup(d.RequestSize - requestSize - resourceSize)
+			scopeSize, isValid = d.summarizeGroup(&groups[0], d.RequestSize-requestSize-resourceSize)
 			resourceSize += measureField(scopeSize)
-			hasGroup = reader.ReadGroup()
 		}
 		requestSize += measureField(resourceSize)
 		if !isValid || requestSize > d.RequestSize {
@@ -33,64 +31,63 @@ func (d *Decoder) Summarize() (requestSize int, isValid bool) {
 		d.batch.AddServiceSize(measureField(resourceSize))
 	}
 	d.batch.EndRun()
-	return requestSize, reader.IsExhausted()
+	return requestSize, requestSize > 0
 }
 
-// useResource returns the size of the current group's resource.
-func (d *Decoder) useResource() (size int, isValid bool) {
-	fields, err := d.readContext(d.reader.Resource, resourceRole)
-	if err != nil || d.reader.Resource.ID == columns.Inline {
+// useResource returns the size of resource.
+func (d *Decoder) useResource(resource columns.Reference) (size int, isValid bool) {
+	fields, err := d.readContext(resource, resourceRole)
+	found := d.entries[resource.EntryIndex]
+	if err != nil || found == inlineEntry {
 		return len(fields), err == nil && d.validator.ValidateResource(fields)
 	}
-	d.validator.RestoreResource(d.entries[d.reader.Resource.ID].resource)
+	d.validator.RestoreResource(found.resource)
 	return len(fields), true
 }
 
-// summarizeGroup returns the size of the current group's ScopeSpans, which is valid only with a span and up to maxSize.
-func (d *Decoder) summarizeGroup(maxSize int) (size int, isValid bool) {
-	reader := &d.reader
-	fields, err := d.readContext(reader.Scope, scopeRole)
-	if err != nil || reader.Scope.ID == columns.Inline && !d.validator.ValidateScope(fields) {
+// summarizeGroup returns the size of the ScopeSpans of group, which is valid only up to maxSize.
+func (d *Decoder) summarizeGroup(group *columns.Group, maxSize int) (size int, isValid bool) {
+	fields, err := d.readContext(group.Scope, scopeRole)
+	if err != nil || d.entries[group.Scope.EntryIndex] == inlineEntry && !d.validator.ValidateScope(fields) {
 		return 0, false
 	}
 	size = len(fields)
-	for reader.ReadSpan() {
-		spanSize, isValid := d.summarizeSpan()
+	spans := d.reader.Spans[group.Start:group.End]
+	for index := range spans {
+		spanSize, isValid := d.summarizeSpan(&spans[index])
 		size += measureField(spanSize)
 		if !isValid || size > maxSize {
 			return 0, false
 		}
 	}
-	return size, size > len(fields) && reader.GetError() == nil
+	return size, true
 }
 
-// summarizeSpan returns the size of the current span.
-func (d *Decoder) summarizeSpan() (size int, isValid bool) {
-	values := &d.reader.Values
-	literals, err := d.reader.GetLiterals(d.reader.Span)
-	if err != nil {
-		return 0, false
+// summarizeSpan returns the size of span.
+func (d *Decoder) summarizeSpan(span *columns.Span) (size int, isValid bool) {
+	found, literals := d.entries[span.EntryIndex], d.reader.GetLiterals(span.Reference)
+	values := template.Values{Packed: d.reader.GetPacked(span)}
+	d.reader.ReadFixedValues(span, &values)
+	if found.role != templateRole {
+		return len(literals), found == inlineEntry && len(values.Packed) == 0 && d.validator.AddSpan(literals, values.TraceID)
 	}
-	if d.reader.Span.ID == columns.Inline {
-		return len(literals), len(values.Packed) == 0 && d.validator.AddSpan(literals, values.TraceID)
+	size = found.layout.MeasureFixedSpan(&values, literals)
+	if size == 0 {
+		size = found.layout.MeasureSpan(&values, literals, otlp.IsValidSlot)
 	}
-	found := d.findEntry(d.reader.Span.ID, templateRole)
-	if found == nil || !found.layout.AcceptsValues(values, literals, otlp.IsValidSlot) {
-		return 0, false
+	if size == 0 || found.template.IsComplete() {
+		return size, size != 0 && d.validator.AddTemplateSpan(&found.template, &values, literals)
 	}
-	if found.template.IsComplete() {
-		return found.layout.GetSpanSize(len(literals)), d.validator.AddTemplateSpan(&found.template, values)
-	}
-	span, err := d.rebuilder.RebuildSpan(found.content, values, literals)
-	return len(span), err == nil && d.validator.AddSpan(span, values.TraceID)
+	rebuilt, err := d.rebuilder.RebuildSpan(found.content, &values, literals)
+	return size, err == nil && d.validator.AddSpan(rebuilt, values.TraceID)
 }
 
 // BuildPayload follows a successful Summarize. It returns the record to log, in memory from the Allocator.
 func (d *Decoder) BuildPayload() (otlp.Payload, error) {
-	buffer, err := d.allocator.Allocate(d.reader.GetMaxRenumberedSize())
+	buffer, err := d.allocator.Allocate(len(d.listing) + len(d.body))
 	if err != nil {
 		return otlp.Payload{}, err
 	}
-	record := columns.AppendRenumbered(buffer[:0], d.record, d.target.id.generation, d.ids)
+	record := append(columns.AppendRecordListing(buffer[:0], d.target.id.generation, d.ids), d.body...)
 	return otlp.Payload{Compression: otlp.Columns, Data: record, Dictionary: d.target.Dictionary}, nil
 }

@@ -16,7 +16,7 @@ const minSlotSize = 8
 type RecordChecker struct {
 	mutex      sync.Mutex
 	detector   *otlp.ReplacementDetector
-	reader     columns.Reader
+	record     *columns.Record
 	rebuilder  template.Rebuilder
 	dictionary *otlp.Dictionary
 	// entries is indexed by the IDs of dictionary. An element is nil until its first use.
@@ -37,28 +37,25 @@ func (m *Masker) NewRecordChecker() *RecordChecker {
 }
 
 // HasCardNumber takes a result of otlp.Scanner.EncodeLosslessly, and its dictionary.
-func (c *RecordChecker) HasCardNumber(record []byte, dictionary *otlp.Dictionary) bool {
+func (c *RecordChecker) HasCardNumber(record *columns.Record, dictionary *otlp.Dictionary) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if dictionary != c.dictionary {
 		c.dictionary, c.entries = dictionary, nil
 	}
-	reader := &c.reader
-	if reader.Reset(record) != nil {
-		return true
-	}
-	for reader.ReadGroup() {
-		if reader.HasNewResource && c.changesContext(reader.Resource, c.detector.ChangesResource) ||
-			c.changesContext(reader.Scope, c.detector.ChangesScope) {
+	c.record = record
+	for _, group := range record.Groups {
+		if group.HasNewResource && c.changesContext(group.Resource, c.detector.ChangesResource) ||
+			c.changesContext(group.Scope, c.detector.ChangesScope) {
 			return true
 		}
-		for reader.ReadSpan() {
-			if c.changesSpan() {
-				return true
-			}
+	}
+	for index := range record.Spans {
+		if c.changesSpan(&record.Spans[index]) {
+			return true
 		}
 	}
-	return reader.GetError() != nil
+	return false
 }
 
 func (c *RecordChecker) locateEntry(id columns.EntryID) **entryCheck {
@@ -69,35 +66,35 @@ func (c *RecordChecker) locateEntry(id columns.EntryID) **entryCheck {
 }
 
 func (c *RecordChecker) changesContext(context columns.Reference, changes func(fields []byte) bool) bool {
-	if context.ID == columns.Inline {
-		fields, err := c.reader.GetLiterals(context)
-		return err != nil || changes(fields)
+	id := c.record.GetID(context)
+	if id == columns.Inline {
+		return changes(c.record.GetLiterals(context))
 	}
-	entry := c.locateEntry(context.ID)
+	entry := c.locateEntry(id)
 	if *entry == nil {
-		*entry = &entryCheck{isSuspect: changes(c.dictionary.GetDefinition(context.ID))}
+		*entry = &entryCheck{isSuspect: changes(c.dictionary.GetDefinition(id))}
 	}
 	return (*entry).isSuspect
 }
 
-// changesSpan searches the whole current span only if one of its parts is suspect, and so applies the exempt keys.
-func (c *RecordChecker) changesSpan() bool {
-	id, values := c.reader.Span.ID, &c.reader.Values
-	literals, err := c.reader.GetLiterals(c.reader.Span)
-	if err != nil || id == columns.Inline {
-		return err != nil || c.detector.ChangesSpan(literals)
+// changesSpan searches the whole span only if one of its parts is suspect, and so applies the exempt keys.
+func (c *RecordChecker) changesSpan(span *columns.Span) bool {
+	id, literals := c.record.GetID(span.Reference), c.record.GetLiterals(span.Reference)
+	if id == columns.Inline {
+		return c.detector.ChangesSpan(literals)
 	}
 	entry := c.locateEntry(id)
 	if *entry == nil {
 		*entry = c.examineTemplate(c.dictionary.GetDefinition(id))
 	}
-	check := *entry
+	check, values := *entry, template.Values{Packed: c.record.GetPacked(span)}
 	if !check.isSuspect && !check.digits.mayHaveCardNumber(values.Packed) &&
-		(len(literals) < minSlotSize || check.layout.AcceptsValues(values, literals, c.keepsSlot)) {
+		(len(literals) < minSlotSize || check.layout.MeasureSpan(&values, literals, c.keepsSlot) != 0) {
 		return false
 	}
-	span, err := c.rebuilder.RebuildSpan(c.dictionary.GetDefinition(id), values, literals)
-	return err != nil || c.detector.ChangesSpan(span)
+	c.record.ReadFixedValues(span, &values)
+	rebuilt, err := c.rebuilder.RebuildSpan(c.dictionary.GetDefinition(id), &values, literals)
+	return err != nil || c.detector.ChangesSpan(rebuilt)
 }
 
 func (c *RecordChecker) keepsSlot(literal []byte, fieldTag byte) bool {

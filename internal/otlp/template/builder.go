@@ -44,17 +44,13 @@ func (b *Builder) addPart(kind Kind, argument int, filler byte) {
 // TryAddValueSlot adds field, whose tag has one byte and whose content starts at contentStart, with a slot for the
 // length and the content in field[start:end]. It fails if the rest of the content has 128 bytes or more.
 func (b *Builder) TryAddValueSlot(field []byte, contentStart, start, end int) bool {
-	emptySize, kind := len(field)-contentStart-(end-start-1), ValueSlot
-	switch {
-	case emptySize >= 0x80 || contentStart > 3:
+	emptySize := len(field) - contentStart - (end - start - 1)
+	if emptySize >= 0x80 {
 		return false
-	case contentStart == 2:
-		b.example = append(b.example, field[0], byte(emptySize))
-	default:
-		b.example, kind = append(b.example, field[0], 0x80|byte(emptySize), 0), LongValueSlot
 	}
+	b.example = append(b.example, field[0], byte(emptySize))
 	b.AddConstant(field[contentStart:start])
-	b.addPart(kind, start-1, 0)
+	b.addPart(ValueSlot, 1+start-contentStart, 0)
 	b.AddConstant(field[end:])
 	return true
 }
@@ -118,7 +114,7 @@ func isDigit(character byte) bool { return character-'0' < 10 || character-'a' <
 func (b *Builder) Finish() Definition {
 	counts := &b.counts
 	if [4]int{counts[TraceID], counts[SpanID], counts[StartTime], counts[EndTime]} != [4]int{1, 1, 1, 1} ||
-		b.isInvalid || counts[ParentID] > 1 || counts[ValueSlot]+counts[LongValueSlot]+counts[FieldSlot] > maxSlots ||
+		b.isInvalid || counts[ParentID] > 1 || counts[ValueSlot]+counts[FieldSlot] > maxSlots ||
 		len(b.example) > maxExampleSize {
 		return nil
 	}

@@ -19,16 +19,13 @@ const (
 	EventTime
 	// Digits are lowercase hexadecimal digits in a string.
 	Digits
-	// ValueSlot is a length and that many bytes, inside a field whose own length has one byte.
+	// ValueSlot is a length and that many bytes, inside a field whose own length is a minimal varint.
 	ValueSlot
-	// LongValueSlot is a ValueSlot inside a field whose length has two bytes.
-	LongValueSlot
+	// version5LongSlot is only rebuilt.
+	version5LongSlot
 	// FieldSlot is the length and the content of a field of the span.
 	FieldSlot
 )
-
-// IsValueSlot is also true for LongValueSlot.
-func (k Kind) IsValueSlot() bool { return k == ValueSlot || k == LongValueSlot }
 
 // The limits of a template.
 const (
@@ -38,6 +35,8 @@ const (
 	maxDigitRuns   = 16
 	maxRunDigits   = 32
 	maxDigitsSize  = 128
+	// MaxFieldSize bounds the content of a field that has a ValueSlot.
+	MaxFieldSize = 1<<14 - 1
 	// MaxPackedSize bounds Values.Packed.
 	MaxPackedSize = maxDigitsSize + maxEventTimes*binary.MaxVarintLen64
 
@@ -63,7 +62,7 @@ func (p Part) getSize() int {
 		return 16
 	case Digits:
 		return p.Argument
-	case ValueSlot, LongValueSlot, FieldSlot:
+	case ValueSlot, version5LongSlot, FieldSlot:
 		return 1
 	}
 	return 8
@@ -108,9 +107,6 @@ type Values struct {
 	// Packed has each run of digits, two in a byte, and then each event's offset from StartTime as a signed varint.
 	Packed []byte
 }
-
-// encodeLongLength returns the little-endian value of a varint of two bytes. It exceeds 16 bits if size is too large.
-func encodeLongLength(size int) int { return size&0x7f | 0x80 | size>>7<<8 | size>>14<<16 }
 
 // measureSlot returns the size of the length and the content at the start of data, or zero if they are incomplete.
 func measureSlot(data []byte) int {

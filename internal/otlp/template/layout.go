@@ -7,15 +7,12 @@ type Layout struct {
 	slots []slotLayout
 	// exampleSize excludes the fillers of the slots.
 	exampleSize           int32
-	digitsSize, timeCount uint16
+	digitsSize, timeCount uint8
 	hasParent             bool
 }
 
-type slotLayout struct {
-	// maxSize bounds the literal, so that the length of the enclosing field keeps its size.
-	maxSize  int32
-	fieldTag byte
-}
+// slotLayout has the tag of a FieldSlot, or the length of a ValueSlot's field in the example.
+type slotLayout struct{ fieldTag, emptySize byte }
 
 // NewLayout returns the layout of a result of Builder.Finish.
 func NewLayout(definition Definition) Layout {
@@ -28,51 +25,61 @@ func NewLayout(definition Definition) Layout {
 		case EventTime:
 			layout.timeCount++
 		case Digits:
-			layout.digitsSize += uint16(part.Argument+1) / 2
+			layout.digitsSize += uint8((part.Argument + 1) / 2)
 		case ValueSlot:
-			layout.addSlot(slotLayout{maxSize: 1<<7 - int32(example[part.Offset-part.Argument])})
-		case LongValueSlot:
-			layout.addSlot(slotLayout{maxSize: 1<<14 - int32(example[part.Offset-part.Argument]&0x7f)})
+			layout.slots = append(layout.slots, slotLayout{emptySize: example[part.Offset-part.Argument]})
 		case FieldSlot:
-			layout.addSlot(slotLayout{maxSize: 1 << (7 * maxPrefixSize), fieldTag: example[part.Offset-1]})
+			layout.slots = append(layout.slots, slotLayout{fieldTag: example[part.Offset-1]})
 		}
 	}
+	layout.exampleSize -= int32(len(layout.slots))
 	return layout
 }
 
-func (l *Layout) addSlot(slot slotLayout) {
-	l.slots = append(l.slots, slot)
-	l.exampleSize--
+// MeasureFixedSpan is a faster MeasureSpan for a template without slots and events. It returns zero for any other.
+func (l *Layout) MeasureFixedSpan(values *Values, literals []byte) (spanSize int) {
+	if len(l.slots)+int(l.timeCount)+len(literals) > 0 || len(values.Packed) != int(l.digitsSize) ||
+		!l.hasParent && values.ParentID != 0 {
+		return 0
+	}
+	return int(l.exampleSize)
 }
 
-// GetSpanSize returns the size of a span whose literals have literalSize bytes.
-func (l *Layout) GetSpanSize(literalSize int) int { return int(l.exampleSize) + literalSize }
-
-// AcceptsValues reports whether a Matcher could have returned values and literals, and isValidSlot is true for each
-// literal. The arguments of isValidSlot are the results of Matcher.TakeUncheckedSlot.
-func (l *Layout) AcceptsValues(
+// MeasureSpan returns the size of the span with values and literals. It returns zero unless a Matcher could have
+// returned those, and isValidSlot is true for each literal. Its arguments are the results of Matcher.TakeUncheckedSlot.
+func (l *Layout) MeasureSpan(
 	values *Values, literals []byte, isValidSlot func(literal []byte, fieldTag byte) bool,
-) bool {
+) (spanSize int) {
 	packedSize := int(l.digitsSize)
 	for range l.timeCount {
 		_, size := binary.Varint(values.Packed[min(packedSize, len(values.Packed)):])
 		if size <= 0 {
-			return false
+			return 0
 		}
 		packedSize += size
 	}
+	spanSize = int(l.exampleSize) + len(literals)
 	for _, slot := range l.slots {
 		contentSize, prefixSize := binary.Uvarint(literals)
 		if prefixSize <= 0 || prefixSize > maxPrefixSize {
-			return false
+			return 0
 		}
 		size := prefixSize + int(contentSize)
-		if size > min(len(literals), int(slot.maxSize)) || !isValidSlot(literals[:size], slot.fieldTag) {
-			return false
+		if size > len(literals) || !isValidSlot(literals[:size], slot.fieldTag) {
+			return 0
+		}
+		if fieldSize := int(slot.emptySize) + size - 1; slot.fieldTag == 0 && fieldSize >= 0x80 {
+			if fieldSize > MaxFieldSize {
+				return 0
+			}
+			spanSize++
 		}
 		literals = literals[size:]
 	}
-	return len(literals) == 0 && packedSize == len(values.Packed) && (l.hasParent || values.ParentID == 0)
+	if len(literals) > 0 || packedSize != len(values.Packed) || !l.hasParent && values.ParentID != 0 {
+		return 0
+	}
+	return spanSize
 }
 
 // BuildSample returns a span of definition with nonzero IDs, zero digits and empty slots. definition can be any bytes.

@@ -3,6 +3,8 @@ package template
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	maxPrefixSize = 4
 	// stringTag is that of an AnyValue's string.
 	stringTag = 0x0a
+	// segmentCount is a power of two.
+	segmentCount = 2 * (maxSlots + 1)
 )
 
 // Match is the result of Matcher.MatchSpan.
@@ -20,10 +24,10 @@ type Match struct {
 	SpanID, ParentID        uint64
 	StartTime, EndTime      uint64
 	PackedSize, LiteralSize int
-	// uncheckedSlots has a bit for each slot, except for a value that is exactly one string of under 128 bytes.
+	// uncheckedSlots has a bit for each slot, except for a value that is exactly one string.
 	uncheckedSlots uint32
 	// shifts has the distance of each segment from its position in the example.
-	shifts [maxSlots + 1]int32
+	shifts [segmentCount]int32
 }
 
 // MatchSpan reports whether span has the template's constant bytes. If so, it fills match, and writes Values.Packed to
@@ -41,18 +45,19 @@ func (m *Matcher) TakeUncheckedSlot(span []byte, match *Match) (literal []byte, 
 	index := bits.TrailingZeros32(match.uncheckedSlots)
 	match.uncheckedSlots &= match.uncheckedSlots - 1
 	slot := &m.program[index]
-	if Kind(slot[kindIndex]) == FieldSlot {
+	if slot[distanceIndex] == 0 {
 		fieldTag = slot[tagIndex]
 	}
-	offset := int32(binary.LittleEndian.Uint16(slot[:]))
-	return span[offset+match.shifts[index] : offset+1+match.shifts[index+1]], fieldTag
+	offset := int32(binary.LittleEndian.Uint16(slot[:])) + int32(slot[distanceIndex])
+	return span[offset+match.shifts[2*index+1] : offset+1+match.shifts[2*index+2]], fieldTag
 }
 
 // matchSpanPortably implements MatchSpan, and is the reference for the assembly code.
 func matchSpanPortably(m *Matcher, span, literals []byte, packed *[MaxPackedSize + Padding]byte, match *Match) bool {
 	slots, program := m.program[:m.slotCount], m.program[m.slotCount:]
-	if min(cap(span), cap(literals)) < len(span)+Padding || !match.copySlots(slots, span, literals[:0]) ||
-		int(m.size)+int(match.shifts[len(slots)]) != len(span) {
+	if min(cap(span), cap(literals)) < len(span)+Padding ||
+		!match.copySlots(slots, span, literals[:0], int(m.maxFieldSize)) ||
+		int(m.size)+int(match.shifts[2*len(slots)]) != len(span) {
 		return false
 	}
 	span = span[:len(span)+Padding]
@@ -81,31 +86,47 @@ func matchSpanPortably(m *Matcher, span, literals []byte, packed *[MaxPackedSize
 
 // locateText returns the bytes of span at the location with which position starts.
 func (m *Match) locateText(span, position []byte) *[Padding]byte {
-	return (*[Padding]byte)(span[int32(binary.LittleEndian.Uint16(position))+m.shifts[position[segmentIndex]&maxSlots]:])
+	shift := m.shifts[position[segmentIndex]%segmentCount]
+	return (*[Padding]byte)(span[int32(binary.LittleEndian.Uint16(position))+shift:])
 }
 
 // copySlots reports whether each slot ends within span and agrees with the length that encloses it.
-func (m *Match) copySlots(slots []word, span, literals []byte) bool {
+func (m *Match) copySlots(slots []word, span, literals []byte, maxFieldSize int) bool {
 	m.uncheckedSlots = 0
 	for index, slot := range slots {
-		start := min(int(binary.LittleEndian.Uint16(slot[:]))+int(m.shifts[index]), len(span))
+		shift, distance := m.shifts[2*index], int(slot[distanceIndex])
+		start := min(int(binary.LittleEndian.Uint16(slot[:]))+int(shift), len(span))
+		fieldSize, lengthSize := binary.Uvarint(span[start:])
+		if lengthSize <= 0 || lengthSize > maxPrefixSize {
+			return false
+		}
+		if distance > 0 {
+			shift += int32(lengthSize - 1)
+			start = min(start+lengthSize-1+distance, len(span))
+		}
 		literal := span[start:][:measureSlot(span[start:])]
-		if _, prefixSize := binary.Uvarint(literal); prefixSize == 0 || prefixSize > maxPrefixSize {
+		_, prefixSize := binary.Uvarint(literal)
+		if prefixSize == 0 || distance > 0 && (prefixSize > 2 || fieldSize > uint64(maxFieldSize) ||
+			lengthSize != protowire.SizeVarint(fieldSize) || int(fieldSize) != len(literal)-1+int(slot[emptySizeIndex])) {
 			return false
 		}
-		kind, size := Kind(slot[kindIndex]), len(literal)-1
-		length, fieldSize := span[start-int(slot[distanceIndex]):], size+int(slot[emptySizeIndex])
-		if kind == ValueSlot && (fieldSize >= 0x80 || int(length[0]) != fieldSize) ||
-			kind == LongValueSlot && int(binary.LittleEndian.Uint16(length)) != encodeLongLength(fieldSize) {
-			return false
-		}
-		if kind == FieldSlot || size < 2 || literal[0] >= 0x80 || literal[1] != stringTag || int(literal[2]) != size-2 {
+		if distance == 0 || !isString(literal[prefixSize:]) {
 			m.uncheckedSlots |= 1 << index
 		}
-		literals, m.shifts[index+1] = append(literals, literal...), m.shifts[index]+int32(size)
+		literals = append(literals, literal...)
+		m.shifts[2*index+1], m.shifts[2*index+2] = shift, shift+int32(len(literal)-1)
 	}
 	m.LiteralSize = len(literals)
 	return true
+}
+
+// isString reports whether value, an AnyValue, is exactly one string whose length has at most two bytes.
+func isString(value []byte) bool {
+	if len(value) == 0 || value[0] != stringTag {
+		return false
+	}
+	size, prefixSize := binary.Uvarint(value[1:min(len(value), 3)])
+	return prefixSize > 0 && 1+prefixSize+int(size) == len(value)
 }
 
 // byteMasks expands each bit of its index to a byte. It is constant.

@@ -33,6 +33,22 @@ GLOBL constants<>(SB), RODATA|NOPTR, $28
 
 #define LOCATE_PART(kind) LOCATE(Matcher_locations+kind*(const_segmentIndex+1), matcher)
 
+// READ_LENGTH sets length to the varint at address, and AX to its size minus one, without a branch on that size. It
+// jumps to longer if that exceeds two bytes. It overwrites R10.
+#define READ_LENGTH(address, length, longer) \
+	MOVWLZX address, length; \
+	MOVBLSX length, AX; \
+	SARL    $7, AX; \
+	MOVL    length, R10; \
+	ANDL    AX, R10; \
+	BTL     $15, R10; \
+	JCS     longer; \
+	SHRL    $8, R10; \
+	SHLL    $7, R10; \
+	ANDL    $0x7f, length; \
+	ORL     R10, length; \
+	NEGL    AX
+
 // This is matchSpanPortably.
 TEXT ·matchSpan(SB), NOSPLIT, $0-73
 	CMPB ·hasAVX2(SB), $0
@@ -50,51 +66,73 @@ TEXT ·matchSpan(SB), NOSPLIT, $0-73
 	MOVQ literals_base+32(FP), output
 	XORL shift, shift
 
-	// R13 is the number of slots, R14 the index of this one, and R15 the unchecked ones.
-	MOVBLZX Matcher_slotCount(matcher), R13
-	XORL    R14, R14
-	XORL    R15, R15
-	TESTL   R13, R13
-	JEQ     chunks
+	// R14 is the index of the slot, and R15 has the unchecked ones.
+	XORL R14, R14
+	XORL R15, R15
+	CMPB Matcher_slotCount(matcher), $0
+	JEQ  chunks
 
-	// DX is the slot's offset, R10 its first bytes, and CX its size minus one.
+	// DX is the offset of the field's length, and R13 that length.
 slot:
 	MOVWLZX (cursor), DX
 	ADDQ    shift, DX
 	CMPQ    DX, textSize
 	JGE     fail
-	MOVL    (text)(DX*1), R10
-	MOVBLZX R10, CX
-	TESTL   $0x80, CX
-	JNE     longPrefix
-	CMPB    const_kindIndex(cursor), $const_FieldSlot
-	JEQ     unchecked
-	LEAL    -2(CX), AX
-	SHLL    $8, AX
-	ORL     $const_stringTag, AX
-	MOVWLZX 1(text)(DX*1), R10
-	CMPL    AX, R10
-	JEQ     measured
+	CMPB    const_distanceIndex(cursor), $0
+	JEQ     fieldSlot
+	READ_LENGTH((text)(DX*1), R13, fail)
+	ADDQ    AX, shift
+	ADDQ    AX, DX
+	MOVL    shift, (Match_shifts+4)(result)(R14*8)
+	CMPW    R13, Matcher_maxFieldSize(matcher)
+	JHI     fail
+	SHLL    $7, AX
+	CMPL    R13, AX
+	JLT     fail
 
-unchecked:
-	BTSL R14, R15
-
-measured:
+	// DX becomes the slot's offset, and CX its size minus one.
+	MOVBLZX const_distanceIndex(cursor), AX
+	ADDQ    AX, DX
+	MOVBLZX const_emptySizeIndex(cursor), AX
+	MOVQ    R13, CX
+	SUBQ    AX, CX
+	JLT     fail
 	LEAQ    (DX)(CX*1), AX
 	CMPQ    AX, textSize
 	JGE     fail
-	ADDQ    text, DX
-	MOVBLZX const_distanceIndex(cursor), R10
-	NEGQ    R10
-	MOVBLZX const_emptySizeIndex(cursor), AX
-	ADDL    CX, AX
-	CMPB    const_kindIndex(cursor), $const_ValueSlot
-	JNE     otherKind
-	MOVBLSX (DX)(R10*1), R10
-	CMPL    AX, R10
+	READ_LENGTH((text)(DX*1), R13, fail)
+	LEAL    (R13)(AX*1), R10
+	CMPL    R10, CX
 	JNE     fail
 
-consistent:
+	// A string has its tag, and a length of the rest.
+	ADDQ AX, DX
+	CMPB 1(text)(DX*1), $const_stringTag
+	JNE  otherValue
+	MOVWLZX 2(text)(DX*1), R10
+	SUBQ AX, DX
+	SUBL $2, R13
+	MOVL R10, AX
+	SHRL $7, AX
+	ANDL $1, AX
+	SUBL AX, R13
+	JLT  unchecked
+
+	// R13 is the expected length, which is compared as a varint of the size that the first byte declares.
+	NEGL  AX
+	ORL   $0xff, AX
+	ANDL  AX, R10
+	ANDL  $~0x80, R10
+	BTL   $15, R10
+	JCS   unchecked
+	MOVL  R13, AX
+	ANDL  $~0x7f, AX
+	ADDL  AX, R13
+	CMPL  R10, R13
+	JNE   unchecked
+
+measured:
+	ADDQ text, DX
 	XORL AX, AX
 
 copy:
@@ -106,15 +144,15 @@ copy:
 	LEAQ    1(output)(CX*1), output
 	ADDQ    CX, shift
 	INCL    R14
-	MOVL    shift, Match_shifts(result)(R14*4)
+	MOVL    shift, Match_shifts(result)(R14*8)
 	ADDQ    $const_wordSize, cursor
-	CMPL    R14, R13
+	CMPB    R14, Matcher_slotCount(matcher)
 	JNE     slot
 
 chunks:
 	MOVL    R15, Match_uncheckedSlots(result)
-	ADDQ    shift, R13
-	MOVQ    R13, Match_LiteralSize(result)
+	SUBQ    literals_base+32(FP), output
+	MOVQ    output, Match_LiteralSize(result)
 	MOVWLZX Matcher_size(matcher), AX
 	ADDQ    shift, AX
 	CMPQ    AX, textSize
@@ -224,8 +262,17 @@ varint:
 	JNZ  event
 	JMP  done
 
+otherValue:
+	SUBQ AX, DX
+
+unchecked:
+	BTSL R14, R15
+	JMP  measured
+
 	// AX marks the bytes that end a varint.
-longPrefix:
+fieldSlot:
+	MOVL    shift, (Match_shifts+4)(result)(R14*8)
+	MOVL    (text)(DX*1), R10
 	MOVL    R10, AX
 	NOTL    AX
 	ANDL    $0x80808080, AX
@@ -236,20 +283,9 @@ longPrefix:
 	TZCNTL  AX, AX
 	SHRL    $3, AX
 	ADDL    AX, CX
-	JMP     unchecked
-
-	// AX is the size of the enclosing field, whose length is at R10 from the slot.
-otherKind:
-	CMPB    const_kindIndex(cursor), $const_FieldSlot
-	JEQ     consistent
-	CMPL    AX, $(1<<14)
-	JGE     fail
-	MOVWLZX (DX)(R10*1), R10
-	SUBL    AX, R10
-	ANDL    $~0x7f, AX
-	SUBL    AX, R10
-	CMPL    R10, $0x80
-	JEQ     consistent
+	LEAQ    (DX)(CX*1), AX
+	CMPQ    AX, textSize
+	JLT     unchecked
 
 fail:
 	VZEROUPPER

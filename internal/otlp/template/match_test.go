@@ -37,7 +37,8 @@ func drawField(random *rand.Rand, builder *Builder) (field []byte) {
 		value := encodeField(2, encodeField(stringTag+byte(random.IntN(2)), text))
 		field = encodeField(1, slices.Concat(prefix, value))
 		valueStart := len(field) - len(value)
-		isAdded = builder.TryAddValueSlot(field, valueStart-len(prefix), valueStart+1, len(field))
+		isAdded = len(prefix)+len(value) <= MaxFieldSize &&
+			builder.TryAddValueSlot(field, valueStart-len(prefix), valueStart+1, len(field))
 	default:
 		field = encodeField(3, text)
 		builder.AddFieldSlot(3)
@@ -65,7 +66,8 @@ func checkMatch(t *testing.T, definition Definition, span []byte) (isMatch bool)
 	span = slices.Concat(span, bytes.Repeat([]byte{'1'}, Padding))[: len(span) : len(span)+Padding]
 	var actual, expected Match
 	var packed, expectedPacked [MaxPackedSize + Padding]byte
-	matcher, literals, expectedLiterals := NewMatcher(definition), make([]byte, cap(span)+1), make([]byte, cap(span))
+	matcher := NewMatcher(definition, MaxFieldSize)
+	literals, expectedLiterals := make([]byte, cap(span)+1), make([]byte, cap(span))
 	isMatch = matcher.MatchSpan(span, literals[:0:cap(span)], &packed, &actual)
 	require.Zero(t, literals[cap(span)], "the matcher wrote past the capacity of literals")
 	require.Equal(t, matchSpanPortably(&matcher, span, expectedLiterals, &expectedPacked, &expected), isMatch)
@@ -82,6 +84,9 @@ func checkMatch(t *testing.T, definition Definition, span []byte) (isMatch bool)
 	rebuilt, err := new(Rebuilder).RebuildSpan(definition, &values, literals[:actual.LiteralSize])
 	require.NoError(t, err)
 	require.Equal(t, span, rebuilt)
+	layout := NewLayout(definition)
+	require.Equal(t, len(span), layout.MeasureSpan(&values, literals[:actual.LiteralSize],
+		func([]byte, byte) bool { return true }))
 	return true
 }
 

@@ -83,13 +83,13 @@ func (r *Rebuilder) addVariableParts(parts []byte, startTime uint64, eventTimes,
 			binary.LittleEndian.PutUint64(r.filled[part.Offset:], startTime+uint64(offset))
 			eventTimes = eventTimes[size:]
 		} else if part.Kind > Digits {
-			size := measureSlot(literals)
-			if size == 0 || part.Offset < copiedSize {
+			size, start := measureSlot(literals), part.Offset-part.Argument
+			if size == 0 || start < copiedSize || part.Kind != FieldSlot && part.Argument < 2 {
 				return nil, errCorrupt
 			}
-			output = append(output, r.filled[copiedSize:part.Offset]...)
-			if part.Kind.IsValueSlot() && !part.extendField(output, size-1) {
-				return nil, errCorrupt
+			output = append(output, r.filled[copiedSize:start]...)
+			if part.Kind != FieldSlot {
+				output = appendFieldStart(output, r.filled[start:part.Offset], size-1)
 			}
 			output, literals, copiedSize = append(output, literals[:size]...), literals[size:], part.Offset+1
 		}
@@ -102,15 +102,9 @@ func (r *Rebuilder) addVariableParts(parts []byte, startTime uint64, eventTimes,
 	return output, nil
 }
 
-// extendField adds size to the length of the field that has p, a value slot at the end of span.
-func (p Part) extendField(span []byte, size int) (isValid bool) {
-	if p.Argument < 2 || p.Argument > len(span) {
-		return false
-	}
-	if length := span[len(span)-p.Argument:]; p.Kind == ValueSlot {
-		length[0] += byte(size)
-	} else {
-		binary.LittleEndian.PutUint16(length, uint16(encodeLongLength(int(length[0]&0x7f)+size)))
-	}
-	return true
+// appendFieldStart appends start, the length of a field and its bytes up to a slot, with a length of addedSize more.
+// That length has two bytes in the example of a version5LongSlot.
+func appendFieldStart(output, start []byte, addedSize int) []byte {
+	output = binary.AppendUvarint(output, uint64(start[0]&0x7f)+uint64(addedSize))
+	return append(output, start[1+start[0]>>7:]...)
 }

@@ -98,10 +98,11 @@ func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
 
 func listTraceIDs(record []byte) (ids []model.TraceID) {
 	var reader columns.Reader
-	for _ = reader.Reset(record); reader.ReadGroup(); {
-		for reader.ReadSpan() {
-			ids = append(ids, *reader.Values.TraceID)
-		}
+	if reader.DecodeRecord(record) != nil {
+		return nil
+	}
+	for index := range reader.Spans {
+		ids = append(ids, *reader.GetTraceID(&reader.Spans[index]))
 	}
 	return ids
 }

@@ -1,0 +1,118 @@
+package columns
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// The columns of a record's body.
+//
+//	body: packed size and literal count of each entry (1 each) | size of each column but the last (varint) | columns
+const (
+	groupColumn = iota
+	rowColumn
+	valueColumn
+	traceIDColumn
+	spanIDColumn
+	packedColumn
+	literalColumn
+	columnCount
+)
+
+// EncodeRecord returns the record in the capacity of output, or nil if it does not fit. It compresses with S2.
+func (w *Writer) EncodeRecord(output []byte, generation uint32) []byte {
+	columns := w.encodeColumns(S2)
+	if listingHeaderSize+2*idSize*len(w.Entries)+measureColumns(&columns) > cap(output) {
+		return nil
+	}
+	output = AppendRecordListing(output[:0], generation, nil)
+	binary.LittleEndian.PutUint16(output[generationSize:], uint16(len(w.Entries)))
+	for _, entry := range w.Entries {
+		output = binary.LittleEndian.AppendUint16(output, uint16(entry.ID))
+	}
+	return w.appendBody(output, &columns)
+}
+
+// EncodeBody returns the part of the record that follows its Listing, in new memory.
+func (w *Writer) EncodeBody(literalCompression Compression) []byte {
+	columns := w.encodeColumns(literalCompression)
+	return w.appendBody(make([]byte, 0, idSize*len(w.Entries)+measureColumns(&columns)), &columns)
+}
+
+func (w *Writer) appendBody(output []byte, columns *[columnCount][]byte) []byte {
+	for _, entry := range w.Entries {
+		output = append(output, entry.packedSize, entry.literalCount)
+	}
+	return appendColumns(output, columns)
+}
+
+// measureColumns bounds the bytes that appendColumns appends.
+func measureColumns(columns *[columnCount][]byte) (size int) {
+	for _, column := range columns {
+		size += binary.MaxVarintLen32 + len(column)
+	}
+	return size
+}
+
+func appendColumns(output []byte, columns *[columnCount][]byte) []byte {
+	for _, column := range columns[:columnCount-1] {
+		output = binary.AppendUvarint(output, uint64(len(column)))
+	}
+	for _, column := range columns {
+		output = append(output, column...)
+	}
+	return output
+}
+
+func (w *Writer) encodeColumns(literalCompression Compression) [columnCount][]byte {
+	w.encodeGroups()
+	w.encodeRows()
+	w.packedBlock = appendBlock(w.packedBlock[:0], w.packed, S2)
+	w.literalBlock = appendBlock(w.literalBlock[:0], w.literals, literalCompression)
+	return [...][]byte{w.groupBuffer, w.rowBuffer, w.valueBuffer, w.traceIDs, w.spanIDs, w.packedBlock, w.literalBlock}
+}
+
+func (w *Writer) encodeGroups() {
+	output := w.groupBuffer[:0]
+	for _, group := range w.Groups {
+		resource := uint64(0)
+		if group.HasNewResource {
+			resource = 1 + uint64(group.Resource.EntryIndex)
+		}
+		output = binary.AppendUvarint(binary.AppendUvarint(output, resource), uint64(group.Scope.EntryIndex))
+		output = binary.AppendUvarint(output, uint64(group.End-group.Start))
+	}
+	w.groupBuffer = output
+}
+
+// getIndexBits returns the bits of an index in Entries.
+func (r *Record) getIndexBits() uint { return uint(bits.Len(uint(max(len(r.Entries), 1) - 1))) }
+
+func (w *Writer) encodeRows() {
+	w.rowBuffer = slices.Grow(w.rowBuffer[:0], len(w.Spans)*maxRowSize+wordSize)
+	w.valueBuffer = slices.Grow(w.valueBuffer[:0], len(w.Spans)*maxValuesSize+wordSize)
+	rows := bitWriter{output: w.rowBuffer[:cap(w.rowBuffer)]}
+	values := bitWriter{output: w.valueBuffer[:cap(w.valueBuffer)]}
+	indexBits := w.getIndexBits()
+	var traceCount, idCount uint32
+	var previousStart uint64
+	for index := range w.Spans {
+		span := &w.Spans[index]
+		values.writeField(uint64(span.EntryIndex), indexBits)
+		if w.Entries[span.EntryIndex].packedSize == variableSize {
+			values.writeField(uint64(span.packedEnd-span.packedStart), 8)
+		}
+		row := values.writeNumber(encodeZigzag(span.startTime - previousStart))
+		row |= values.writeNumber(span.endTime-span.startTime) << lengthBits
+		traceCode, traceBits := encodeDistance(traceCount - span.TraceIndex)
+		spanCode, spanBits := encodeDistance(idCount - span.spanIndex)
+		idCount = max(idCount, span.spanIndex+1)
+		parentCode, parentBits := encodeDistance(idCount - span.parentIndex)
+		codes := traceCode | (spanCode|parentCode<<(spanBits%64))<<(traceBits%64)
+		rows.writeField(row|codes<<(2*lengthBits), 2*lengthBits+traceBits+spanBits+parentBits)
+		traceCount, idCount = max(traceCount, span.TraceIndex+1), max(idCount, span.parentIndex+1)
+		previousStart = span.startTime
+	}
+	w.rowBuffer, w.valueBuffer = rows.getBytes(), values.getBytes()
+}
