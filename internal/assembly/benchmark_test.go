@@ -2,6 +2,7 @@ package assembly
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/assembly/checkpoint"
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
@@ -43,6 +45,7 @@ type periodicLoad struct {
 	// In the trace ID of each run, byte 1 is the number of periods since its trace began.
 	template, current [loadPeriod][]stream.Slice
 	spansPerEpoch     float64
+	labels            map[uint64]bool
 }
 
 func newPeriodicLoad(config loadConfig) *periodicLoad {
@@ -52,13 +55,14 @@ func newPeriodicLoad(config loadConfig) *periodicLoad {
 		Window: 30 * time.Second, Lookback: config.lookback, Bucket: 10 * time.Minute, EpochLength: time.Second,
 		ReportInterval: 5 * time.Second, PartitionCount: 1, ShardCount: 16,
 	})
-	load := &periodicLoad{settings: h.settings}
+	load := &periodicLoad{settings: h.settings, labels: map[uint64]bool{}}
 	for number := range config.tracesPerSecond * loadPeriod {
 		flow, idFactor := rand.New(rand.NewPCG(flows.Uint64(), 3)), random.Uint64()|1
 		spans := make([]summary.Span, 1+flow.IntN(25)/2)
 		for index := range spans {
 			parent := uint64(min(index, 1+flow.IntN(index+1)))
 			spans[index] = summary.Span{ID: uint64(index+1) * idFactor, ParentID: parent * idFactor, Label: flow.Uint64()}
+			load.labels[spans[index].Label] = true
 		}
 		load.spansPerEpoch += float64(len(spans)) / loadPeriod
 		for start := random.IntN(1000 * loadPeriod); len(spans) > 0; {
@@ -106,6 +110,19 @@ func startStore(t testing.TB, settings model.Settings, disk vfs.FS, directory st
 	return store
 }
 
+// benchmarkSource names every label at once.
+type benchmarkSource struct {
+	testCluster
+	labels map[uint64]bool
+}
+
+func (s *benchmarkSource) VisitNames(_ context.Context, _ []traffic.Example, visit func(traffic.SpanName)) error {
+	for label := range s.labels {
+		visit(traffic.SpanName{Label: label, Name: "operation"})
+	}
+	return nil
+}
+
 // benchmarkNode runs engines and combines their reports on one goroutine.
 type benchmarkNode struct {
 	load       *periodicLoad
@@ -116,6 +133,7 @@ type benchmarkNode struct {
 
 func newBenchmarkNode(b *testing.B, config loadConfig) *benchmarkNode {
 	node := &benchmarkNode{load: newPeriodicLoad(config)}
+	node.work = *newTestWorkspace(node.load.settings)
 	store := startStore(b, node.load.settings, vfs.Default, b.TempDir())
 	for id := range config.partitionCount {
 		e := newEngine(engineConfig{
@@ -129,7 +147,7 @@ func newBenchmarkNode(b *testing.B, config loadConfig) *benchmarkNode {
 // runEpoch processes the next epoch, with the cursor 10 seconds behind the closed windows.
 func (n *benchmarkNode) runEpoch(b *testing.B) {
 	input, started := n.load.getInput(n.partitions[0].engine.nextEpoch), getCPUTime(b)
-	plan := reportPlan{partitions: n.partitions}
+	plan := reportPlan{partitions: n.partitions, timeRange: model.TimeRange{From: n.partitions[0].engine.getReadTo()}}
 	for _, p := range n.partitions {
 		cursor := p.engine.getClosedTo().Add(-10 * time.Second)
 		p.engine.releaseBefore(cursor.Add(-getTraceGap(n.load.settings)), &n.work)
@@ -138,9 +156,12 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 		plan.outputs = append(plan.outputs, outputs...)
 	}
 	for shard := 0; shard < n.load.settings.ShardCount && len(plan.outputs) > 0; shard++ {
-		combiner := reporter{Service: &Service{settings: n.load.settings}, shard: model.Shard(shard)}
+		source := &benchmarkSource{testCluster{state: &state.State{Settings: n.load.settings}}, n.load.labels}
+		service := &Service{settings: n.load.settings, config: Config{View: source, Indexes: source}}
+		combiner := reporter{Service: service, shard: model.Shard(shard)}
 		_, err := combiner.buildReport(b.Context(), plan)
 		require.NoError(b, err)
+		combiner.traffic.ConfirmNames()
 	}
 	n.elapsed += getCPUTime(b) - started
 }

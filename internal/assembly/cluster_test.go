@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
@@ -45,6 +46,8 @@ type testCluster struct {
 	cursors [][]model.Time
 	// applied holds each shard's reports with content.
 	applied [][]*model.Report
+	// seriesShards has the shard that has applied the names of each series.
+	seriesShards map[traffic.Key]model.Shard
 	// reads holds the partitions of each call of ReadIndexes.
 	reads       [][]model.Partition
 	submitCount int
@@ -71,7 +74,7 @@ func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testClus
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, history: h, expected: h.computeExpectation(), world: simhost.NewWorld(1),
-			nodes:   map[model.NodeID]testNode{},
+			nodes: map[model.NodeID]testNode{}, seriesShards: map[traffic.Key]model.Shard{},
 			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
 			state: &state.State{
 				FormatVersion: model.LatestFormatVersion, Version6From: h.version6From,
@@ -319,6 +322,7 @@ func (c *testCluster) SubmitReport(_ context.Context, shard model.Shard, report 
 
 func (c *testCluster) checkReport(shard model.Shard, report *model.Report) {
 	assert.Equal(c.t, c.history.settings.GetInterval(report.Range.From), report.Range)
+	c.checkTraffic(shard, report)
 	seen := map[model.Fingerprint]bool{}
 	for _, claim := range report.Claims {
 		assert.Equal(c.t, shard, claim.Fingerprint.GetShard(c.history.settings.ShardCount))

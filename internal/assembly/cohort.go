@@ -12,7 +12,7 @@ const (
 	// maxOrdinaryItems is the size of a cohort up to which closing it needs no reserved memory.
 	maxOrdinaryItems = 256 << 10
 	// closingSizePerItem is the size in bytes of the workspace for each span or run of a trace.
-	closingSizePerItem = 136
+	closingSizePerItem = 184
 )
 
 // runAddress locates a run in a retainedEpoch.

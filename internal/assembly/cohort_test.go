@@ -18,7 +18,7 @@ func TestMemoryForClosingALargeTraceIsReservedAndReleased(t *testing.T) {
 		h.deliveries[0].spans = append(h.deliveries[0].spans, summary.Span{ID: number + 2, ParentID: number + 1})
 	}
 	h.buildIndexes()
-	epoch, work := h.settings.GetEpoch(h.settings.Origin), new(workspace)
+	epoch, work := h.settings.GetEpoch(h.settings.Origin), newTestWorkspace(h.settings)
 	e := newEngine(engineConfig{
 		settings: h.settings, firstEpoch: epoch, store: startStore(t, h.settings, vfs.NewMem(), "/"),
 	})

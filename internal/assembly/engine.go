@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly/checkpoint"
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -115,6 +116,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	markRepeatedRuns(input, runs)
 	lateRuns := lateRecorder{records: &e.records}
 	defer lateRuns.flushRecord()
+	work.beginLateTraffic(input, runs)
 	for index := range runs {
 		e.traces.prefetchSlots(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
 		entry := &runs[index]
@@ -144,17 +146,30 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 			continue
 		}
 		if arrival >= output.interval.To {
+			output.addTraffic(&work.traffic)
 			output = e.getOutput(arrival)
 		}
 		output.spanCount += uint64(entry.spanCount)
 		if lateness >= 0 {
-			work.spans = summary.Section{Runs: source.Runs, Layout: layout}.AppendSpans(work.spans[:0], int(entry.offset))
-			key := indexKey{stream: source.Stream, epoch: input.epoch}
-			output.addLateSpans(run.GetTraceID(), work.spans, min(lateness, e.settings.Lookback), key)
+			work.countLateRun(output, input, runs, index, min(lateness, e.settings.Lookback))
 		}
 	}
+	output.addTraffic(&work.traffic)
 	if inWindowCount > 0 {
 		e.retainEpoch(input, runs, inWindowCount, work)
+	}
+}
+
+// countLateRun adds the spans of runs[index], the result of sortRuns for input, to output and the traffic.
+func (w *workspace) countLateRun(
+	output *intervalOutput, input *epochInput, runs []indexedRun, index int, lateness time.Duration,
+) {
+	source, offset := &input.slices[runs[index].slice], int(runs[index].offset)
+	w.spans = summary.Section{Runs: source.Runs, Layout: summary.GetLayout(input.rules)}.AppendSpans(w.spans[:0], offset)
+	key := indexKey{stream: source.Stream, epoch: input.epoch}
+	output.addLateSpans(summary.Run(source.Runs[offset:]).GetTraceID(), w.spans, lateness, key)
+	for spanIndex := 0; spanIndex < len(w.spans) && !input.rules.IsVersion5; spanIndex++ {
+		w.traffic.AddSpan(traffic.LateOperation, &w.spans[spanIndex], int32(index))
 	}
 }
 
@@ -254,9 +269,10 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 	if source.isLarge() {
 		// Growing would need a second copy.
 		work.spans = make([]summary.Span, 0, source.itemCount)
-		defer func() { *work = workspace{} }()
+		defer func() { *work = workspace{series: work.series} }()
 	}
 	traces := work.groupTraces(source, e.hashSeed)
+	work.beginCohortTraffic(source, epochStart)
 	for index := range traces {
 		id, start := &traces[index].id, epochStart+model.Time(traces[index].startOffset)
 		work.loadTrace(source, &traces[index], start)
@@ -277,6 +293,10 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 			intervalEnd = e.settings.GetInterval(start).To
 		}
 		work.addDecision(id, start, &shape)
+		if !source.parts[0].source.rules.IsVersion5 {
+			work.countTrace()
+			work.decisions[len(work.decisions)-1].hasRootError = shape.HasRootError
+		}
 		if work.matches != 0 {
 			e.getOutput(start).addMatch(model.Match{Trace: model.TraceKey{ID: *id, Start: start}, Mask: work.matches})
 		}
@@ -284,10 +304,12 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 	e.outputDecisions(work)
 }
 
-// outputDecisions moves work.decisions, which are all of one interval, to that interval's output.
+// outputDecisions moves work.decisions and work.traffic, which are all of one interval, to that interval's output.
 func (e *engine) outputDecisions(work *workspace) {
 	if len(work.decisions) > 0 {
-		e.getOutput(work.decisions[0].trace.Start).addDecisions(work.decisions, e.settings.ShardCount)
+		output := e.getOutput(work.decisions[0].trace.Start)
+		output.addDecisions(work.decisions, e.settings.ShardCount)
+		output.addTraffic(&work.traffic)
 		work.decisions = work.decisions[:0]
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLinksBehindThoseOfAHubAreFoundOnALaterPage(t *testing.T) {
-	settings, work := newTestSettings(), new(workspace)
+	settings, work := newTestSettings(), newTestWorkspace(newTestSettings())
 	e := newEngine(engineConfig{settings: settings, store: startStore(t, settings, vfs.NewMem(), "/")})
 	hub, target, windowStart := newTraceID(1), newTraceID(2), settings.Origin
 	addLinks := func(source, target model.TraceID, arrival model.Time, count int) {

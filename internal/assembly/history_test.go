@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly/fingerprint"
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -205,6 +206,7 @@ type intervalTotals struct {
 	Claims    map[model.Fingerprint]model.Claim
 	Late      map[string]model.LateCount
 	Matches   map[model.TraceKey]uint32
+	Traffic   map[traffic.Key]trafficTotal
 	SpanCount uint64
 }
 
@@ -215,7 +217,7 @@ func (t totals) addReport(report *model.Report) {
 	total := cmp.Or(t[report.Range.From],
 		&intervalTotals{
 			Claims: map[model.Fingerprint]model.Claim{}, Late: map[string]model.LateCount{},
-			Matches: map[model.TraceKey]uint32{},
+			Matches: map[model.TraceKey]uint32{}, Traffic: map[traffic.Key]trafficTotal{},
 		})
 	t[report.Range.From] = total
 	total.SpanCount += report.SpanCount
@@ -228,9 +230,11 @@ func (t totals) addReport(report *model.Report) {
 		}
 		sum.TraceCount += claim.TraceCount
 		sum.ErrorCount += claim.ErrorCount
+		sum.RootErrorCount += claim.RootErrorCount
 		sum.Durations.Merge(claim.Durations)
 		total.Claims[claim.Fingerprint] = sum
 	}
+	total.addTraffic(report.Traffic.Counts)
 	for _, match := range report.Matches {
 		total.Matches[match.Trace] += match.Mask
 	}
@@ -289,6 +293,9 @@ func (h *history) computeExpectation() *expectation {
 			expected.lateTraces[model.TraceKey{ID: d.id, Start: report.Range.From}] = true
 		}
 		expected.totals.addReport(report)
+		if len(report.Late) > 0 && d.arrival >= h.version6From {
+			expected.totals[report.Range.From].expectLateSpans(d)
+		}
 	}
 	for _, trace := range traces {
 		expected.addTrace(h, *trace)
@@ -316,7 +323,7 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 			if span.HasError() {
 				claim.ErrorCount = 1
 			}
-			span.Duration = model.EncodeSpanDuration(d.duration)
+			span.Duration, span.Service = model.EncodeSpanDuration(d.duration), summary.NewService(d.service).Hash
 			spans = append(spans, span)
 		}
 	}
@@ -330,9 +337,13 @@ func (e *expectation) addTrace(h *history, trace []delivery) {
 	window.Fingerprint, window.IsComplete, window.SpanCount = shape.Fingerprint, shape.IsComplete, shape.SpanCount
 	window.LinkTargets = slices.Compact(slices.SortedFunc(slices.Values(window.LinkTargets), model.TraceID.Compare))
 	e.windows[key.ID] = append(e.windows[key.ID], window)
+	claim.RootErrorCount = uint64(convertToInt(shape.HasRootError && key.Start >= h.version6From))
 	report := &model.Report{Range: h.settings.GetInterval(key.Start), Claims: []model.Claim{claim}}
 	if match.Mask != 0 {
 		report.Matches = []model.Match{match}
 	}
 	e.totals.addReport(report)
+	if key.Start >= h.version6From {
+		e.totals[report.Range.From].expectTrace(h, spans)
+	}
 }

@@ -62,7 +62,7 @@ func locateDeliveries(deliveries []delivery, id model.TraceID, arrivals model.Ti
 }
 
 func TestLateRecordsBehindAFloodAreFoundOnLaterPages(t *testing.T) {
-	settings, work := newTestSettings(), new(workspace)
+	settings, work := newTestSettings(), newTestWorkspace(newTestSettings())
 	e := newEngine(engineConfig{settings: settings, store: startStore(t, settings, vfs.NewMem(), "/")})
 	id, start := newTraceID(1), settings.Origin
 	arrival := start.Add(settings.Window)

@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
@@ -20,11 +21,11 @@ const (
 
 // decision is what a report needs of one closed trace.
 type decision struct {
-	fingerprint          model.Fingerprint
-	trace                model.TraceKey
-	duration             model.DurationCode
-	isComplete, hasError bool
-	hasExternalParent    bool
+	fingerprint                     model.Fingerprint
+	trace                           model.TraceKey
+	duration                        model.DurationCode
+	isComplete, hasError            bool
+	hasExternalParent, hasRootError bool
 }
 
 // decisionBatch holds decisions in the order of their shards.
@@ -54,6 +55,7 @@ type intervalOutput struct {
 	batches   []decisionBatch
 	late      map[summary.ServiceHash]*lateService
 	matches   []model.Match
+	traffic   []*traffic.Samples
 	spanCount uint64
 	// memorySize estimates the bytes that the value references.
 	memorySize int
@@ -67,6 +69,13 @@ func (o *intervalOutput) addMatch(match model.Match) {
 	capacity := cap(o.matches)
 	o.matches = append(o.matches, match)
 	o.memorySize += (cap(o.matches) - capacity) * int(unsafe.Sizeof(match))
+}
+
+// addTraffic takes the samples of collector.
+func (o *intervalOutput) addTraffic(collector *traffic.Collector) {
+	if samples := collector.TakeSamples(); samples != nil {
+		o.traffic, o.memorySize = append(o.traffic, samples), o.memorySize+samples.GetMemorySize()
+	}
 }
 
 // addDecisions copies decisions.

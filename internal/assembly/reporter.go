@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/host"
@@ -30,6 +31,8 @@ type reporter struct {
 	shard model.Shard
 	// lastClaimCount is the size of the previous report, for which the next one allocates.
 	lastClaimCount int
+	// traffic is that of the last report.
+	traffic traffic.Combiner
 }
 
 // reportPlan is the input of one report. outputs has an element for each partition, nil if the
@@ -98,6 +101,9 @@ func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
 	if !slices.ContainsFunc(cursors, func(cursor model.Time) bool { return cursor != report.Range.From }) {
 		return errors.New("the shard changed no cursor")
 	}
+	if slices.Min(cursors) >= report.Range.To {
+		r.traffic.ConfirmNames()
+	}
 	r.metrics.reports.Inc()
 	r.metrics.claims.Add(float64(len(report.Claims)))
 	r.mutex.Lock()
@@ -119,6 +125,7 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 	capacity := r.lastClaimCount + r.lastClaimCount/8
 	claims := claimSet{claims: make([]model.Claim, 0, capacity), indexes: make(map[model.Fingerprint]int32, capacity)}
 	late := map[summary.ServiceHash]*lateService{}
+	r.traffic = traffic.Combiner{Shard: r.shard, From: plan.timeRange.From}
 	for index, p := range plan.partitions {
 		if len(claims.claims)+len(late) >= maxReportEntries {
 			break
@@ -131,6 +138,9 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		r.config.Gate.YieldToRequests()
 		for _, batch := range output.batches {
 			claims.addDecisions(batch.getDecisions(r.shard))
+		}
+		for _, samples := range output.traffic {
+			r.traffic.AddSamples(samples)
 		}
 		if int(p.id)%r.settings.ShardCount == int(r.shard) {
 			report.SpanCount += output.spanCount
@@ -146,7 +156,10 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 	hashsort.Sort(report.Claims, func(claim *model.Claim) uint64 { return claim.Fingerprint.GetLeadingBits() },
 		func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
 	var err error
-	report.Late, err = r.listLateCounts(ctx, late)
+	report.Traffic, err = r.traffic.BuildReport(ctx, r.readSpanNames, r.config.Gate.YieldToRequests)
+	if err == nil {
+		report.Late, err = r.listLateCounts(ctx, late)
+	}
 	return report, err
 }
 
@@ -196,6 +209,7 @@ func (s *claimSet) addDecisions(decisions []decision) {
 		}
 		claim.TraceCount++
 		claim.ErrorCount += uint64(convertToInt(added.hasError))
+		claim.RootErrorCount += uint64(convertToInt(added.hasRootError))
 		if added.duration != model.NoDuration {
 			claim.Durations.Add(added.duration.GetBinIndex(), 1)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // defaultMaxOutputSize is the size of one partition's unreported output at which its engine pauses.
-const defaultMaxOutputSize = 16 << 20
+const defaultMaxOutputSize = 32 << 20
 
 // scheduler creates and discards partitions to match the metadata, and starts their steps.
 //
@@ -115,7 +115,10 @@ func (s *scheduler) startSteps(ctx context.Context, state *state.State) {
 			continue
 		}
 		first := findContentEpoch(state, nextEpoch, limit)
-		next := &step{Service: s.Service, state: state, partitions: group, start: nextEpoch, first: first, last: limit}
+		s.series = s.series.GetSuccessor(s.settings.GetEpochStart(state.Frontier))
+		next := &step{
+			Service: s.Service, state: state, series: s.series, partitions: group, start: nextEpoch, first: first, last: limit,
+		}
 		for _, p := range group {
 			next.last = min(next.last, first+p.stepLength-1)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/assembly/checkpoint"
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
@@ -78,6 +79,8 @@ type Service struct {
 	mutex sync.Mutex
 	// partitions is in ascending order of ID. The slice is replaced, never modified.
 	partitions []*partition
+	// series is the table for new steps.
+	series *traffic.Table
 	// hasPausedGroup is true while a step waits for reports to be applied.
 	hasPausedGroup bool
 	// progressed is notified when a step ends.
@@ -97,6 +100,8 @@ func New(config Config) (*Service, error) {
 		workspaces:      sync.Pool{New: func() any { return new(workspace) }},
 		schedulerWakeup: notify.NewSignal(),
 	}
+	startedAt := settings.GetEpochStart(config.View.GetState().Frontier)
+	s.series = traffic.NewTable(settings.ShardCount, getSeriesLimit(config.MemoryBudget), startedAt)
 	var err error
 	if s.checkpoints, err = checkpoint.Open(checkpoint.Config{
 		Disk: config.Disk, Directory: config.Directory, Node: config.Node, Catalog: config.View, Transport: config.Transport,
@@ -135,6 +140,7 @@ func (s *Service) GetStatus() Status {
 		Checkpoints: stored.Ranges, MemoryBytes: stored.UnwrittenBytes, CheckpointBytes: stored.StoredBytes,
 		MemoryLimit: max(memoryLimit-s.estimateReplaySize(current), s.config.MemoryBudget/2),
 	}
+	status.MemoryBytes += int64(s.series.GetMemorySize())
 	for _, p := range s.partitions {
 		status.Partitions = append(status.Partitions, state.PartitionProgress{
 			Partition: p.id, Epoch: p.nextEpoch - 1, Reported: p.getReportedTo(),

@@ -3,17 +3,21 @@ package assembly
 import (
 	"context"
 
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream"
 )
 
-// IndexSource reads epoch indexes, with the contracts of the methods of stream.Service.
+// IndexSource reads epoch indexes and names, with the contracts of the methods of stream.Service.
 type IndexSource interface {
 	ReadIndexes(ctx context.Context, first, last model.Epoch, partitions []model.Partition) (Indexes, error)
 	ListServices(
 		ctx context.Context, id model.StreamID, epoch model.Epoch, hashes []summary.ServiceHash,
 	) ([]summary.Service, error)
+	// VisitNames is a traffic.NameReader with the errors of stream.Service.FetchTraces.
+	VisitNames(ctx context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error
 }
 
 // Indexes has the contracts of the methods of stream.Indexes.
@@ -24,9 +28,14 @@ type Indexes interface {
 }
 
 // NewStreamSource returns an IndexSource that reads from streams.
-func NewStreamSource(streams *stream.Service) IndexSource { return streamSource{streams} }
+func NewStreamSource(streams *stream.Service, gate *priority.Gate) IndexSource {
+	return streamSource{streams, gate}
+}
 
-type streamSource struct{ *stream.Service }
+type streamSource struct {
+	*stream.Service
+	gate *priority.Gate
+}
 
 func (s streamSource) ReadIndexes(
 	ctx context.Context, first, last model.Epoch, partitions []model.Partition,

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -33,6 +34,7 @@ const (
 type step struct {
 	*Service
 	state              *state.State
+	series             *traffic.Table
 	partitions         []*partition
 	start, first, last model.Epoch
 }
@@ -86,6 +88,7 @@ func (s *step) processPartitions(indexes Indexes, maxWorkers int) []stepResult {
 	runWorker := func() {
 		work := s.workspaces.Get().(*workspace)
 		defer s.workspaces.Put(work)
+		work.series = s.series
 		for index := startedCount.Add(1) - 1; int(index) < len(results); index = startedCount.Add(1) - 1 {
 			results[index] = s.processPartition(int(index), indexes, rules, work)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/assembly/fingerprint"
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
@@ -63,7 +64,9 @@ type workspace struct {
 	traceSlots []int32
 
 	// The content of one trace.
-	spans       []summary.Span
+	spans []summary.Span
+	// spanRuns has the index in groupedRuns for each of spans.
+	spanRuns    []int32
 	positions   []model.Position
 	linkTargets []model.TraceID
 	matches     uint32
@@ -71,6 +74,9 @@ type workspace struct {
 	hasher    fingerprint.Hasher
 	payload   []byte
 	decisions []decision
+	// series is the table of the current step.
+	series  *traffic.Table
+	traffic traffic.Collector
 }
 
 // resizeBuffer returns a slice of the given length with arbitrary content, in buffer if it fits.
@@ -196,7 +202,7 @@ func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
 // whose window opened at start. The epochs of the positions are relative to that of source.
 func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.Time) {
 	w.spans, w.positions, w.linkTargets = w.spans[:0], w.positions[:0], w.linkTargets[:0]
-	w.matches = 0
+	w.spanRuns, w.matches = w.spanRuns[:0], 0
 	for index := int(trace.firstRun); index < int(trace.endRun); index++ {
 		// A large cohort does not stay in the cache after groupTraces.
 		grouped, ahead := w.groupedRuns[index], w.groupedRuns[min(index+prefetch.Distance, len(w.groupedRuns)-1)]
@@ -216,6 +222,9 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 		}
 		w.spans = retained.AppendSpans(w.spans, int(grouped.offset))
 		w.matches |= run.GetMatches()
+		for range run.GetSpanCount() {
+			w.spanRuns = append(w.spanRuns, int32(index))
+		}
 		if start < retained.previousLabelsTo {
 			for index := firstSpan; index < len(w.spans); index++ {
 				w.spans[index].UsePreviousRules()

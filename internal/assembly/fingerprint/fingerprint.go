@@ -30,6 +30,8 @@ type Shape struct {
 	HasExternalParent bool
 	// Duration is that of the longest root or, without a root, of the only orphan.
 	Duration model.DurationCode
+	// HasRootError is true if the status of a root or, without a root, of the only orphan is ERROR.
+	HasRootError bool
 	// DurationBand is the result of model.IdentityRules.FindDurationBand.
 	DurationBand int
 	// SpanCount counts copies of a span once.
@@ -84,8 +86,8 @@ type Hasher struct {
 	siblingSlots []int32
 	// seed randomizes slots, so that no fixed set of span IDs causes long probe sequences.
 	seed uint64
-	// sharers holds the spans that differ from the first span with their ID.
-	sharers []summary.Span
+	// sharers holds the indexes of the spans that differ from the first span with their ID.
+	sharers []int32
 }
 
 // Compute returns the shape of the trace that consists of spans, in any order. It ignores PreviousLabel
@@ -107,11 +109,11 @@ func (h *Hasher) Compute(spans []summary.Span, rules *model.IdentityRules) Shape
 	shape.IsComplete = rootCount == 1 && orphanCount == 0
 	switch {
 	case rootCount == 1 && len(h.sharers) == 0:
-		shape.Duration = spans[lastRootSpan].Duration.GetCode()
+		shape.addTopSpan(&spans[lastRootSpan])
 	case rootCount > 0:
-		shape.Duration = h.findLongestRoot(spans)
+		h.describeRoots(&shape, spans)
 	case orphanCount == 1:
-		shape.Duration, shape.HasExternalParent = h.describeOnlyOrphan(spans)
+		h.describeOnlyOrphan(&shape, spans)
 	}
 	shape.Fingerprint = hash.getFingerprint()
 	if shape.DurationBand = rules.FindDurationBand(shape.Duration); shape.DurationBand > 0 {
@@ -130,28 +132,33 @@ func (d digest) getFingerprint() model.Fingerprint {
 	return xxh3.Uint128{Hi: d.high, Lo: d.low}.Bytes()
 }
 
-func (h *Hasher) findLongestRoot(spans []summary.Span) (duration model.DurationCode) {
-	for index := range spans {
-		if span := &spans[index]; span.ParentID == 0 && h.nodes[*h.findSlot(span.ID)].parent == rootParent {
-			duration = duration.SelectLonger(span.Duration.GetCode())
-		}
-	}
-	return duration
+// addTopSpan takes the duration and the status of a root or of the only orphan.
+func (s *Shape) addTopSpan(span *summary.Span) {
+	s.Duration, s.HasRootError = s.Duration.SelectLonger(span.Duration.GetCode()), s.HasRootError || span.HasError()
 }
 
-// describeOnlyOrphan returns the duration of a trace with one orphan and no root, and Shape.HasExternalParent. The
-// duration is that of the orphan's longest span whose parent is not another node.
-func (h *Hasher) describeOnlyOrphan(spans []summary.Span) (duration model.DurationCode, hasExternalParent bool) {
+func (h *Hasher) describeRoots(shape *Shape, spans []summary.Span) {
+	for index := range spans {
+		if span := &spans[index]; span.ParentID == 0 && h.nodes[*h.findSlot(span.ID)].parent == rootParent {
+			shape.addTopSpan(span)
+		}
+	}
+}
+
+// describeOnlyOrphan is for a trace with one orphan and no root. It takes the orphan's spans whose parent is not
+// another node.
+func (h *Hasher) describeOnlyOrphan(shape *Shape, spans []summary.Span) {
 	var top *summary.Span
 	for index := range spans {
 		if span := &spans[index]; span.ParentID == span.ID || *h.findSlot(span.ParentID) == 0 {
-			top, duration = span, duration.SelectLonger(span.Duration.GetCode())
+			top = span
+			shape.addTopSpan(span)
 		}
 	}
 	if top == nil || top.ParentID == 0 || top.ParentID == top.ID {
-		return duration, false
+		return
 	}
-	return duration, !slices.ContainsFunc(spans, func(span summary.Span) bool {
+	shape.HasExternalParent = !slices.ContainsFunc(spans, func(span summary.Span) bool {
 		return span.ID == top.ID && (!span.IsEntry() || span.ParentID != top.ParentID)
 	})
 }
@@ -173,8 +180,8 @@ func (h *Hasher) createNodes(spans []summary.Span, rules *model.IdentityRules) {
 			h.nodes[nodeCount] = node{id: span.ID, firstSpan: int32(index), isIgnorable: span.IsIgnored(rules)}
 			*slot = nodeCount
 			nodeCount++
-		} else if !areCopies(*span, spans[h.nodes[*slot].firstSpan]) {
-			h.sharers = append(h.sharers, *span)
+		} else if compareSpans(span, &spans[h.nodes[*slot].firstSpan]) != 0 {
+			h.sharers = append(h.sharers, int32(index))
 		} else if !span.IsIgnored(rules) {
 			h.nodes[*slot].isIgnorable = false
 		}
@@ -217,9 +224,10 @@ func (h *Hasher) resolveParents(spans []summary.Span) (lastRootSpan int32) {
 // mergeSharers removes copies from sharers and adds the labels of the others to their nodes. A node
 // whose spans name different parents becomes an orphan.
 func (h *Hasher) mergeSharers(spans []summary.Span) {
-	slices.SortFunc(h.sharers, compareSpans)
-	h.sharers = slices.CompactFunc(h.sharers, areCopies)
-	for _, span := range h.sharers {
+	slices.SortFunc(h.sharers, func(a, b int32) int { return cmp.Or(compareSpans(&spans[a], &spans[b]), int(a-b)) })
+	h.sharers = slices.CompactFunc(h.sharers, func(a, b int32) bool { return compareSpans(&spans[a], &spans[b]) == 0 })
+	for _, index := range h.sharers {
+		span := &spans[index]
 		shared := &h.nodes[*h.findSlot(span.ID)]
 		first := &spans[shared.firstSpan]
 		if !shared.isShared {
@@ -300,13 +308,8 @@ func hashWords(first, second uint64, sum digest) digest {
 	return digest{low: hash.Lo, high: hash.Hi}
 }
 
-func areCopies(a, b summary.Span) bool {
-	return a.ID == b.ID && a.ParentID == b.ParentID && a.Label == b.Label &&
-		a.TimeDigest.GetHash() == b.TimeDigest.GetHash()
-}
-
-// compareSpans orders spans so that copies are adjacent.
-func compareSpans(a, b summary.Span) int {
+// compareSpans returns zero for copies.
+func compareSpans(a, b *summary.Span) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.ParentID, b.ParentID),
 		cmp.Compare(a.Label, b.Label), cmp.Compare(a.TimeDigest.GetHash(), b.TimeDigest.GetHash()))
 }

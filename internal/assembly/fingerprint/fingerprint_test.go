@@ -75,6 +75,7 @@ func formatCanonicalForm(spans []summary.Span, rules *model.IdentityRules) (stri
 		isOutside := labels[span.ParentID] == nil || span.ParentID == span.ID
 		if isRoot(span.ID) || hasOneOrphanOnly && isOrphan(span.ID) && isOutside {
 			shape.Duration = max(shape.Duration, span.Duration.GetCode())
+			shape.HasRootError = shape.HasRootError || span.HasError()
 		}
 	}
 	shape.HasExternalParent = hasOneOrphanOnly && !slices.ContainsFunc(spans, func(span summary.Span) bool {
@@ -103,7 +104,8 @@ func generateSpans(random *rand.Rand) []summary.Span {
 	for index := range spans {
 		spans[index] = summary.Span{ID: uint64(index + 1), ParentID: random.Uint64N(uint64(index + 1))}
 		spans[index].Label, spans[index].TimeDigest = random.Uint64N(3), summary.TimeDigest(random.Uint32N(2))
-		spans[index].Class = summary.NewClass([]int32{0, summary.ServerKind, summary.ConsumerKind}[spans[index].Label], 0)
+		spans[index].Class = summary.NewClass([]int32{0, summary.ServerKind, summary.ConsumerKind}[spans[index].Label],
+			int32(spans[index].TimeDigest)*summary.ErrorStatus)
 		spans[index].Duration = model.EncodeSpanDuration(time.Duration(spans[index].Label*2) +
 			time.Duration(spans[index].TimeDigest))
 		if random.IntN(4) == 0 {

@@ -28,6 +28,17 @@ type Report struct {
 	// Matches covers the traces whose windows opened in Range and whose TraceKey.GetKeptShard is this shard. Those of
 	// one partition are in the order of their starts.
 	Matches []Match
+	// Traffic covers the windows that opened and the late spans that arrived in Range, from FormatVersion6 on. It has
+	// the services whose hash modulo the shard count is this shard.
+	Traffic TrafficReport
+}
+
+// TrafficReport has the encodings of package assembly/traffic.
+type TrafficReport struct {
+	// Counts has a histogram for each series with spans.
+	Counts []byte `cbor:",omitempty"`
+	// Series has the names of those of them that the node has not delivered recently.
+	Series []byte `cbor:",omitempty"`
 }
 
 // Match is a closed trace that keep rules select.
@@ -48,6 +59,9 @@ type Claim struct {
 	TraceCount uint64
 	// ErrorCount is the number of traces with a span whose status code is ERROR.
 	ErrorCount uint64
+	// RootErrorCount is the number of those in which a root has it or, without a root, the only orphan. It omits
+	// the windows that opened before FormatVersion6.
+	RootErrorCount uint64
 	// Durations covers the traces that have a duration.
 	Durations Histogram
 }
@@ -66,7 +80,8 @@ type LateCount struct {
 
 // IsEmpty reports whether r has no content.
 func (r *Report) IsEmpty() bool {
-	return len(r.Claims) == 0 && len(r.Late) == 0 && r.SpanCount == 0 && len(r.Matches) == 0
+	return len(r.Claims) == 0 && len(r.Late) == 0 && r.SpanCount == 0 && len(r.Matches) == 0 &&
+		len(r.Traffic.Counts) == 0
 }
 
 // Merge adds the spans of other to c. It does not change c.Service.

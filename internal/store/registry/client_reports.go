@@ -37,6 +37,8 @@ type reportContent struct {
 	Late      []model.LateCount
 	SpanCount uint64
 	Matches   []*ruleMatches `cbor:",omitempty"`
+	// Traffic is absent before model.FormatVersion6.
+	Traffic *model.TrafficReport `cbor:",omitempty"`
 }
 
 // SubmitReport applies report to shard, and returns the resulting cursor of each of report.Partitions.
@@ -68,9 +70,11 @@ func splitReport(report *model.Report, allowsExternalParents bool, matches []*ru
 		claim.HasExternalParent = claim.HasExternalParent && allowsExternalParents
 		claims = appendClaim(claims, &claim, report.Range.From)
 	}
-	content := codec.Encode(reportContent{
-		Claims: claims, Late: report.Late, SpanCount: report.SpanCount, Matches: matches,
-	})
+	fields := reportContent{Claims: claims, Late: report.Late, SpanCount: report.SpanCount, Matches: matches}
+	if len(report.Traffic.Counts) > 0 {
+		fields.Traffic = &report.Traffic
+	}
+	content := codec.Encode(fields)
 	if part.LastIndex = (len(content) - 1) / maxReportPartSize; part.LastIndex > 0 {
 		part.Digest = xxh3.Hash(content)
 	}

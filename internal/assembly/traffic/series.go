@@ -1,0 +1,92 @@
+// Package traffic counts spans by operation, and calls by pair of services, for the reports to the shards.
+//
+// A node's Table numbers the series that it has seen. A Collector reduces each span to such a number and a duration.
+// Those Samples stay apart for each partition and interval, until a Combiner sums those of one report. Summaries have
+// no names, so the Table reads one span of each new series from the logs.
+//
+// A series belongs to the shard of its service. So every owner of a partition gives a shard the same spans, even if
+// their tables differ in the series for which they have room.
+package traffic
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/otlp/summary"
+)
+
+// OverflowName stands for the span names, or the clients, of a service that have no series of their own.
+const OverflowName = "__overflow__"
+
+// Kind tells what a series counts.
+type Kind uint8
+
+// An Operation counts in-window spans once, and a LateOperation each delivery of a late span. An Edge counts the
+// in-window server and consumer spans that a client or producer span has called.
+const (
+	Operation Kind = iota
+	LateOperation
+	Edge
+)
+
+// The bounds of the histograms, which are Tempo's defaults, double from the first one on.
+const (
+	firstOperationBound = 2 * time.Millisecond
+	operationBoundCount = 14
+	firstEdgeBound      = 100 * time.Millisecond
+	edgeBoundCount      = 8
+
+	// MaxBinCount includes the bin above the last bound.
+	MaxBinCount = operationBoundCount + 1
+)
+
+// Series describes what a Key counts. Its strings are valid UTF-8.
+type Series struct {
+	Kind Kind
+	// Class of an Edge has no span kind, and the status ERROR if either of the two spans has.
+	Class summary.Class
+	// Service is the server of an Edge. Name is its client, and otherwise the span name after the name rules.
+	Service, Name string
+}
+
+// Key identifies a Series on all nodes.
+type Key uint64
+
+// GetKey returns the key of s.
+func (s *Series) GetKey() Key { return hashSeries(appendSeries(nil, s)) }
+
+func hashSeries(encoded []byte) Key { return Key(xxh3.Hash(encoded)) }
+
+// ListBounds returns the inclusive upper bound of each bin but the last.
+func (k Kind) ListBounds() (bounds []time.Duration) {
+	first, count := firstOperationBound, operationBoundCount
+	if k == Edge {
+		first, count = firstEdgeBound, edgeBoundCount
+	}
+	for index := range count {
+		bounds = append(bounds, first<<index)
+	}
+	return bounds
+}
+
+// findBin returns the number of bounds that are below nanoseconds.
+func findBin(nanoseconds uint64, isEdge bool) int {
+	nanoseconds = max(nanoseconds, 1) - 1
+	bin := min(bits.Len64(nanoseconds/uint64(firstOperationBound)), operationBoundCount)
+	edgeBin := min(bits.Len64(nanoseconds/uint64(firstEdgeBound)), edgeBoundCount)
+	if isEdge {
+		bin = edgeBin
+	}
+	return bin
+}
+
+func appendSeries(data []byte, s *Series) []byte {
+	data = append(data, byte(s.Kind), byte(s.Class))
+	for _, text := range [...]string{s.Service, s.Name} {
+		data = append(binary.AppendUvarint(data, uint64(len(text))), text...)
+	}
+	return data
+}
