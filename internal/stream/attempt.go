@@ -37,7 +37,7 @@ func (s *Service) startAttempt(
 	}
 	started.unsyncedCount.Store(2)
 	key := epochlog.Key{Stream: stream.id, Epoch: epoch}
-	block.SetHeader(key, offset)
+	block.SetHeader(key, offset, stream.salt)
 	finishCopy := func(err error) {
 		switch {
 		case err != nil:

@@ -150,8 +150,9 @@ func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 
 func (s *Service) runExtraction(e *extraction) {
 	defer close(e.done)
+	log := epochlog.File{Key: e.key.Key, Kind: epochlog.LogFile}
 	extractor, err := s.store.OpenExtractor(e.directory)
-	if s.reportReadError(e.key.Key, err); err != nil {
+	if s.reportFileError(log, err); err != nil {
 		return
 	}
 	defer extractor.Close()
@@ -172,7 +173,7 @@ func (s *Service) runExtraction(e *extraction) {
 		}
 		s.config.Gate.YieldToRequests()
 		s.metrics.extractedRequests.Inc()
-		s.reportReadError(e.key.Key, extractor.VisitTraces(ordinals, ids, newFragmentVisitor(receivers)))
+		s.reportFileError(log, extractor.VisitTraces(ordinals, ids, newFragmentVisitor(receivers)))
 	}
 }
 

@@ -147,7 +147,7 @@ func (c *committer) cancelAttempt(loser *attempt, log *committedLog) {
 			if err := loser.waitUntilSynced(ctx); err != nil {
 				return err
 			}
-			cancellation := s.startAttempt(stream, loser.epoch, loser.getEnd(), epochlog.NewCancellation(), nil)
+			cancellation := s.startAttempt(stream, loser.epoch, loser.getEnd(), loser.block.NewCancellation(), nil)
 			if err := cancellation.waitUntilSynced(ctx); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,9 +31,11 @@ var (
 // outputStream is a stream that this process writes.
 type outputStream struct {
 	*replica
-	follower     *state.Member
-	firstEpoch   model.Epoch
-	openedAt     time.Time
+	follower   *state.Member
+	firstEpoch model.Epoch
+	openedAt   time.Time
+	// salt is that of epochlog.Block.SetHeader.
+	salt         uint32
 	publications chan *publishRequest
 	// isCancelling is true while the stream takes no block, because its last one is being cancelled.
 	isCancelling atomic.Bool
@@ -230,7 +233,7 @@ func (o *outputSet) openStream(ctx context.Context, follower *state.Member) bool
 	}
 	stream := &outputStream{
 		replica: replica, follower: follower, firstEpoch: registered.FirstEpoch, openedAt: time.Now(),
-		publications: make(chan *publishRequest, maxUnpublishedEpochs),
+		salt: rand.Uint32(), publications: make(chan *publishRequest, maxUnpublishedEpochs),
 	}
 	s.tasks.Go(func() { s.sendPublications(stream) })
 	o.updateStreams(s.config.Catalog.GetState(), stream)

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"time"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
@@ -10,10 +11,16 @@ import (
 	"flowdedup/internal/stream/epochlog"
 )
 
-// runRelease deletes the files that are below their watermark or belong to a dropped copy.
+const (
+	// maxSpareAge covers two passes of runRelease at the default report interval, because releases are uneven.
+	maxSpareAge = 12 * time.Second
+	// Spare files are kept only while the disk has room for the streams' size divided by spareMarginDivisor.
+	spareMarginDivisor = 4
+)
+
+// runRelease recycles the files that are below their watermark or belong to a dropped copy.
 func (s *Service) runRelease(ctx context.Context) {
 	for host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval) == nil {
-		s.store.RemoveAbandonedFiles()
 		files, err := s.store.ListFiles()
 		for _, file := range files {
 			s.config.Gate.YieldToRequests()
@@ -21,10 +28,19 @@ func (s *Service) runRelease(ctx context.Context) {
 				err = errors.Join(err, s.releaseUnlessRetained(file))
 			}
 		}
+		s.trimSpareFiles()
 		if err != nil {
 			s.config.Logger.Warn("cannot release stream files", "error", err)
 		}
 	}
+}
+
+func (s *Service) trimSpareFiles() {
+	maxAge := maxSpareAge
+	if s.checkCopySpace(s.store.GetStoredBytes()/spareMarginDivisor, false) != nil {
+		maxAge = 0
+	}
+	s.store.TrimSpareFiles(maxAge)
 }
 
 // releaseUnlessRetained uses the newest state, because a dropped copy can be listed and confirmed again during a pass.
@@ -80,5 +96,5 @@ func (s *Service) releaseFile(state *state.State, file epochlog.File) error {
 	if file.Kind == epochlog.LogFile && s.config.ReleaseLog != nil {
 		return s.config.ReleaseLog(s.store, file)
 	}
-	return s.store.RemoveFile(file)
+	return s.store.RecycleFile(file)
 }

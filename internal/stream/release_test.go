@@ -23,10 +23,11 @@ func (c *testCluster) setCopies(copies ...state.Copy) {
 	}
 }
 
-// isStreamFileRemoval is false for temporary files.
+// isStreamFileRemoval includes the renaming to a spare file. It is false for temporary files.
 func isStreamFileRemoval(operation errorfs.Op) bool {
 	extension := path.Ext(operation.Path)
-	return operation.Kind == errorfs.OpRemove && (extension == ".log" || extension == ".index")
+	isRemoval := operation.Kind == errorfs.OpRemove || operation.Kind == errorfs.OpRename
+	return isRemoval && (extension == ".log" || extension == ".index")
 }
 
 func TestReleaseStopsWhenADroppedCopyIsListedAgain(t *testing.T) {

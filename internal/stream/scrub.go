@@ -71,11 +71,15 @@ func (s *Service) verifyExtent(id model.StreamID, extent state.Extent) bool {
 	} else {
 		return false
 	}
-	// A release during the read is no damage.
-	if s.isFileRetained(s.config.Catalog.GetState(), file) {
-		s.reportReadError(key, err)
-	}
+	s.reportFileError(file, err)
 	return true
+}
+
+// reportFileError is reportReadError, unless file has been released. It may then be overwritten during a read.
+func (s *Service) reportFileError(file epochlog.File, err error) {
+	if err != nil && s.isFileRetained(s.config.Catalog.GetState(), file) {
+		s.reportReadError(file.Key, err)
+	}
 }
 
 func verifyIndex(index epochlog.Index) error {

@@ -40,7 +40,7 @@ func (a *Appender) Append(key Key, offset int64, block Block) error {
 
 func (a *Appender) appendLocked(key Key, offset int64, block Block) error {
 	if key.Epoch > a.key.Epoch {
-		if err := a.startFile(key); err != nil {
+		if err := a.startFile(key, block); err != nil {
 			return err
 		}
 	}
@@ -51,9 +51,13 @@ func (a *Appender) appendLocked(key Key, offset int64, block Block) error {
 	return a.store.writeDurably(a.output, block)
 }
 
-func (a *Appender) startFile(key Key) error {
+func (a *Appender) startFile(key Key, first Block) error {
 	a.closeFile()
-	output, err := a.store.createFile(File{key, LogFile})
+	var expectedSize int64
+	if first.IsSequenced() { // A log without a salt needs an empty file.
+		expectedSize = a.size
+	}
+	output, err := a.store.createFile(File{key, LogFile}, LogFile, expectedSize)
 	if err != nil {
 		return err
 	}

@@ -12,21 +12,21 @@ import (
 // A log file is a sequence of blocks, one per group commit. Each starts at a multiple of
 // blockAlignment, so a torn write cannot damage an earlier block. Integers are little-endian.
 //
-//	block:  checksum (4) | size with header (4) | version (1) | sequence number (4, in sequencedVersion) | records
+//	block:  checksum (4) | size with header (4) | version (1) | sequence number (4) | salt (4) | records
 //	record: checksum (4) | payload size (4) | arrival offset (2) | compression (1) | payload
 //
 // A record's checksum covers the rest of the record. A block's checksum covers its Key, its file
-// offset, the rest of its header and its records' checksums.
+// offset, the rest of its header and its records' checksums. Only sequencedVersion has a sequence number and a salt.
 const (
 	blockAlignment = 4096
 	versionOffset  = 8
-	// blockHeaderSize excludes the sequence number.
-	blockHeaderSize  = 9
-	sequenceSize     = 4
-	recordHeaderSize = 11
-	cancellationSize = blockHeaderSize + 1
-	checksumSize     = 4
-	maxBlockSize     = 256 << 20
+	// blockHeaderSize excludes the sequence number and the salt.
+	blockHeaderSize     = 9
+	saltOffset          = 13
+	sequencedHeaderSize = 17
+	recordHeaderSize    = 11
+	checksumSize        = 4
+	maxBlockSize        = 256 << 20
 )
 
 // updateChecksum uses the IEEE polynomial, for which Go has wider vector code than for Castagnoli's.
@@ -65,30 +65,34 @@ type Block []byte
 // NewBlock returns a block without records in the memory of buffer, which comes from bufferpool. sequenceNumber is the
 // number of requests that its writer has received earlier in the epoch, and becomes the ordinal of its first record.
 func NewBlock(buffer []byte, sequenceNumber uint32) Block {
-	block := bufferpool.Resize(buffer, blockHeaderSize+sequenceSize)
+	block := bufferpool.Resize(buffer, sequencedHeaderSize)
 	block[versionOffset] = sequencedVersion
 	binary.LittleEndian.PutUint32(block[blockHeaderSize:], sequenceNumber)
 	return block
 }
 
-// NewCancellation returns a block that excludes the preceding block's records from the log's index.
-func NewCancellation() Block {
-	block := make(Block, cancellationSize)
-	block[versionOffset] = cancellationVersion
-	return block
+// NewCancellation returns the block that follows b to exclude its records from the log's index.
+func (b Block) NewCancellation() Block {
+	if !b.IsSequenced() {
+		return newVersion5Cancellation()
+	}
+	return append(NewBlock(nil, 0), 0)
 }
 
-// IsSequenced is false for a cancellation, and for a block of format version 5.
+// IsSequenced is false for a block of format version 5.
 func (b Block) IsSequenced() bool { return b[versionOffset] == sequencedVersion }
 
 func (b Block) getHeaderSize() int {
 	if b.IsSequenced() {
-		return blockHeaderSize + sequenceSize
+		return sequencedHeaderSize
 	}
 	return blockHeaderSize
 }
 
-func (b Block) isCancellation() bool { return len(b) == cancellationSize }
+func (b Block) isCancellation() bool { return len(b) == b.getHeaderSize()+1 }
+
+// getSalt requires sequencedHeaderSize bytes.
+func (b Block) getSalt() uint32 { return binary.LittleEndian.Uint32(b[saltOffset:]) }
 
 // AppendRecord copies record into the block, whose memory comes from bufferpool.
 func (b *Block) AppendRecord(record Record) RecordLocation {
@@ -105,8 +109,13 @@ func (b *Block) AppendRecord(record Record) RecordLocation {
 	return RecordLocation{Offset: int64(start), Size: uint32(size), Checksum: checksum}
 }
 
-// SetHeader makes a cancellation, or a block with at least one record, valid at offset in the log of key.
-func (b Block) SetHeader(key Key, offset int64) {
+// SetHeader makes a cancellation, or a block with at least one record, valid at offset in the log of key. salt is
+// random, and equal in all blocks of the log. It keeps a client's bytes that remain in a reused file from passing as a
+// block, because a client can guess the other inputs of the checksum.
+func (b Block) SetHeader(key Key, offset int64, salt uint32) {
+	if b.IsSequenced() {
+		binary.LittleEndian.PutUint32(b[saltOffset:], salt)
+	}
 	binary.LittleEndian.PutUint32(b[4:], uint32(len(b)))
 	binary.LittleEndian.PutUint32(b, b.computeChecksum(key, offset))
 }

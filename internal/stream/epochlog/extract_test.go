@@ -45,7 +45,7 @@ func newTestLog(t *testing.T, key Key, dictionaries *otlp.Dictionaries, spanName
 
 // listFailures writes the log, extracts the traces of ordinals, and returns the ordinals for which that fails.
 func (l *testLog) listFailures(t *testing.T, store *Store, ordinals ...uint32) (failures []uint32) {
-	file, err := store.createFile(File{l.Key, LogFile})
+	file, err := store.createFile(File{l.Key, LogFile}, LogFile, 0)
 	require.NoError(t, err)
 	_, err = file.Write(slices.Clone(l.content))
 	require.NoError(t, err)

@@ -38,15 +38,19 @@ func (f *fileSizes) copySizes() map[File]int64 {
 	return maps.Clone(f.sizes)
 }
 
-// countedFile adds its writes to sizes.
+// countedFile adds the bytes by which its writes extend it to sizes.
 type countedFile struct {
 	vfs.File
 	name  File
 	sizes *fileSizes
+	// staleSize is the size of the earlier content that has not been overwritten.
+	staleSize int64
 }
 
-func (f countedFile) Write(data []byte) (int, error) {
+func (f *countedFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
-	f.sizes.addBytes(f.name, int64(count))
+	overwrittenSize := min(int64(count), f.staleSize)
+	f.staleSize -= overwrittenSize
+	f.sizes.addBytes(f.name, int64(count)-overwrittenSize)
 	return count, err
 }

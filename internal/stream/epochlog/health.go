@@ -58,7 +58,7 @@ func (s *Store) GetHealth() Health {
 // ProbeDisk writes, reads and removes a small file, and sets Health.WriteError to the result.
 func (s *Store) ProbeDisk() {
 	probe := File{Kind: "probe"}
-	err := s.replaceFile(probe, func(output vfs.File) error {
+	err := s.replaceFile(probe, 0, func(output vfs.File) error {
 		return s.writeDurably(output, make([]byte, 64*blockAlignment))
 	})
 	if input, err := s.openFile(probe); err == nil {

@@ -68,7 +68,9 @@ type Index struct {
 
 // WriteIndex durably stores the result of Index.ReadAll or CacheIndex.
 func (s *Store) WriteIndex(key Key, encoded []byte) error {
-	return s.replaceFile(File{key, IndexFile}, func(output vfs.File) error { return s.writeInChunks(output, encoded) })
+	return s.replaceFile(File{key, IndexFile}, alignUp(int64(len(encoded))), func(output vfs.File) error {
+		return s.writeInChunks(output, encoded)
+	})
 }
 
 // UseIndex passes an index to use, until whose return it is open. It returns ErrMissing for a file

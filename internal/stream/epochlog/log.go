@@ -55,12 +55,16 @@ func (s *Store) visitBlocks(key Key, offset, end int64, visit func(offset int64,
 		}
 		return err
 	}
+	var salt *uint32
 	for ; offset < end; offset += block.GetPaddedSize() {
-		if err := readBlock(blockHeaderSize); err != nil {
+		if err := readBlock(sequencedHeaderSize); err != nil {
 			return err
 		}
+		if salt == nil && block.IsSequenced() {
+			salt = new(block.getSalt())
+		}
 		size := getBlockSize(block)
-		if size > maxBlockSize {
+		if size > maxBlockSize || salt != nil && *salt != block.getSalt() {
 			size = 0 // Verify rejects an empty block.
 		}
 		if err := readBlock(size); err != nil {
@@ -113,7 +117,7 @@ func (s *Store) syncLog(key Key) error {
 // RestoreLog replaces the log of key with size bytes that it gets from successive calls of
 // readBlocks, which returns what ReadBlocks returns for any copy.
 func (s *Store) RestoreLog(key Key, size int64, readBlocks func(offset int64) ([]byte, error)) error {
-	return s.replaceFile(File{key, LogFile}, func(output vfs.File) error {
+	return s.replaceFile(File{key, LogFile}, 0, func(output vfs.File) error {
 		for offset := int64(0); offset < size; {
 			blocks, err := readBlocks(offset)
 			if err != nil {

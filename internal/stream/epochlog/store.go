@@ -83,6 +83,7 @@ type Store struct {
 	recentEntries entryCache
 	idleScanners  sync.Pool // of *logScanner
 
+	spares          sparePool
 	abandonedFiles  sync.Map // set of File
 	lastTemporaryID atomic.Uint64
 	sizes           fileSizes
@@ -172,11 +173,19 @@ func (s *Store) getPath(file File) string {
 	return s.disk.PathJoin(s.directory, fmt.Sprintf("%d-%d.%s", file.Stream, file.Epoch, file.Kind))
 }
 
-func (s *Store) createFile(file File) (output vfs.File, err error) {
+// createFile opens file for writing from its start. It reuses a spare file of kind that fits expectedSize, if there is
+// one, whose earlier content remains after the written bytes.
+func (s *Store) createFile(file File, kind FileKind, expectedSize int64) (output vfs.File, err error) {
 	err = s.health.trackWrite(func() error {
-		if output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified); err == nil {
+		staleSize := s.renameSpareFile(file, kind, expectedSize)
+		if staleSize > 0 {
+			output, err = s.disk.OpenReadWrite(s.getPath(file), vfs.WriteCategoryUnspecified)
+		} else {
+			output, err = s.disk.Create(s.getPath(file), vfs.WriteCategoryUnspecified)
+		}
+		if err == nil {
 			host.EnableDirectIO(output)
-			output = countedFile{File: output, name: file, sizes: &s.sizes}
+			output = &countedFile{File: output, name: file, sizes: &s.sizes, staleSize: staleSize}
 		}
 		return err
 	})
@@ -220,10 +229,11 @@ func (s *Store) writeBytes(output vfs.File, data []byte) error {
 	return err
 }
 
-// replaceFile atomically and durably sets the content of file to what fill writes with writeDurably.
-func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
+// replaceFile atomically and durably sets the content of file to what fill writes with writeDurably. expectedSize is
+// that of createFile.
+func (s *Store) replaceFile(file File, expectedSize int64, fill func(output vfs.File) error) error {
 	temporary := File{file.Key, FileKind(fmt.Sprint("tmp", s.lastTemporaryID.Add(1)))}
-	output, err := s.createFile(temporary)
+	output, err := s.createFile(temporary, file.Kind, expectedSize)
 	if err != nil {
 		return err
 	}
@@ -238,13 +248,13 @@ func (s *Store) replaceFile(file File, fill func(output vfs.File) error) error {
 	}
 	if err != nil {
 		s.abandonedFiles.Store(temporary, nil)
-		s.RemoveAbandonedFiles()
+		s.removeAbandonedFiles()
 	}
 	return err
 }
 
-// RemoveAbandonedFiles tries to remove the temporary files of failed writes.
-func (s *Store) RemoveAbandonedFiles() {
+// removeAbandonedFiles tries to remove the temporary files of failed writes, and the spare files that left the pool.
+func (s *Store) removeAbandonedFiles() {
 	for key := range s.abandonedFiles.Range {
 		file, _ := key.(File)
 		if err := s.RemoveFile(file); err == nil || errors.Is(err, fs.ErrNotExist) {

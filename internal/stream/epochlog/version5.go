@@ -14,6 +14,12 @@ func NewVersion5Block(buffer []byte) Block {
 	return block
 }
 
+func newVersion5Cancellation() Block {
+	block := make(Block, blockHeaderSize+1)
+	block[versionOffset] = cancellationVersion
+	return block
+}
+
 // GetFirstArrivalOffset requires that s has a record.
 func (s *BlockSummary) GetFirstArrivalOffset() int { return s.records[0].arrivalOffset }
 

@@ -25,7 +25,7 @@ func TestLogOfNewerVersionIsRefused(t *testing.T) {
 	key := Key{Stream: 1, Epoch: 1}
 	block := NewBlock(nil, 0)
 	block.AppendRecord(Record{Payload: []byte("request")})
-	block.SetHeader(key, 0)
+	block.SetHeader(key, 0, 0)
 	block[versionOffset] = sequencedVersion + 1
 	binary.LittleEndian.PutUint32(block, block.computeChecksum(key, 0))
 	require.NoError(t, store.NewAppender().Append(key, 0, block))

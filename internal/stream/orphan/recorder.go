@@ -134,7 +134,7 @@ func (c Catalog) ReleaseLog(store *epochlog.Store, file epochlog.File) error {
 	if err != nil {
 		return err
 	}
-	return store.RemoveFile(file)
+	return store.RecycleFile(file)
 }
 
 // findLogEnds returns the epoch after the last log of each stream in stores.

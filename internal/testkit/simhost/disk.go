@@ -149,6 +149,14 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return copyingFile{file}, nil
 }
 
+func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return copyingFile{file}, nil
+}
+
 // copyingFile preserves written buffers, as an operating system does. With -race, Pebble's in-memory files invert them.
 type copyingFile struct{ vfs.File }
 

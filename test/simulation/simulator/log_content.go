@@ -18,7 +18,7 @@ import (
 // The sizes in docs/formats/streams.md.
 const (
 	blockAlignment   = 4096
-	blockHeaderSize  = 13
+	blockHeaderSize  = 17
 	recordHeaderSize = 11
 )
 
@@ -76,7 +76,8 @@ func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
 		id         columns.EntryID
 	}
 	entries := map[entryKey][]byte{}
-	for _, payload := range listPayloads(log, otlp.Definitions) {
+	// The log's own definitions precede, and so replace, those that remain of a reused file's earlier content.
+	for _, payload := range slices.Backward(listPayloads(log, otlp.Definitions)) {
 		listing, _, _ := columns.CutListing(payload)
 		decoded, _ := columns.DecodeDefinitions(payload) // A damaged record defines nothing.
 		for index, entry := range decoded {
