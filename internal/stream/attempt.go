@@ -18,6 +18,8 @@ type attempt struct {
 	block       epochlog.Block
 	definitions []epochlog.DefinitionRecord
 	startTime   time.Time
+	// localTime and followerTime are the durations of the two writes. They are valid once unsyncedCount is zero.
+	localTime, followerTime time.Duration
 	// isLocalDone is true once this node's disk has answered.
 	isLocalDone atomic.Bool
 	// isRefuted is true if the follower has synced the block, but its clock contradicts the arrival times.
@@ -51,6 +53,7 @@ func (s *Service) startAttempt(
 	}
 	s.tasks.Go(func() {
 		err := stream.appender.Append(key, offset, block)
+		started.localTime = time.Since(started.startTime)
 		started.isLocalDone.Store(true)
 		finishCopy(err)
 	})
@@ -58,6 +61,7 @@ func (s *Service) startAttempt(
 		request := &appendRequest{Key: key, RunID: stream.follower.Process.RunID, Offset: offset}
 		request.Parts = [][]byte{block}
 		response, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.GetPeer(), request)
+		started.followerTime = time.Since(started.startTime)
 		if err == nil && arrivals != nil {
 			started.isRefuted.Store(!arrivals.isConfirmedBy(response, s.config.Host.Clock.GetMonotonicTime()))
 		}

@@ -108,7 +108,7 @@ func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 
 	c.recent.addGroup(group, winner.stream)
 	c.getLog(winner.stream, group).addGroup(winner, group)
-	c.hedging.observeWinner(winner, winner != attempts[0])
+	c.hedging.observeCommit(attempts, winner, c.service.outputs.listStreams())
 	latency := time.Since(startTime)
 	c.service.metrics.commitSeconds.Observe(latency.Seconds())
 	if winner == attempts[0] { // Otherwise the first attempt may still be reading the block.

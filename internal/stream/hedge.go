@@ -18,8 +18,10 @@ const (
 	hedgeLatencyFactor = 3
 	// The commit time of a block under minProportionalSize does not depend on its size.
 	minProportionalSize = 1 << 20
-	// standbyUseTime is how long blocks go first to a stream that has won a hedge.
+	// standbyUseTime is how long blocks go first to a stream that has won a hedge, or whose follower has less lag.
 	standbyUseTime = 10 * time.Second
+	// maxFollowerLag is the time after the writer's own sync from which a follower's response counts as slow.
+	maxFollowerLag = 15 * time.Millisecond
 )
 
 var errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
@@ -30,8 +32,14 @@ type hedgePolicy struct {
 	averageLatency time.Duration
 	averageSize    int64
 
-	lastWinner *outputStream
-	lastWinAt  time.Time
+	preferred   *outputStream
+	preferredAt time.Time
+}
+
+// slowResponse is a follower's response with a lag above maxFollowerLag.
+type slowResponse struct {
+	lag        time.Duration
+	observedAt time.Time
 }
 
 // getDelay exceeds maxHedgeDelay if the average commit does, because overload would otherwise double
@@ -42,17 +50,32 @@ func (p *hedgePolicy) getDelay(blockSize int) time.Duration {
 	return min(delay, max(maxHedgeDelay, 2*p.averageLatency))
 }
 
-func (p *hedgePolicy) observeWinner(winner *attempt, isHedge bool) {
+// observeCommit takes the attempts of a committed block. streams are the writer's.
+func (p *hedgePolicy) observeCommit(attempts []*attempt, winner *attempt, streams []*outputStream) {
 	// The cap keeps one pause of this process from disabling the hedges that follow it.
 	updateAverage(&p.averageLatency, min(time.Since(winner.startTime), 2*p.getDelay(len(winner.block))))
 	updateAverage(&p.averageSize, int64(len(winner.block)))
-	if isHedge {
-		p.lastWinner, p.lastWinAt = winner.stream, time.Now()
+	if first := attempts[0]; first != winner {
+		first.stream.lastSlowResponse = slowResponse{time.Since(first.startTime), time.Now()}
+		p.preferred, p.preferredAt = winner.stream, time.Now()
+	} else if lag := winner.followerTime - winner.localTime; lag > maxFollowerLag {
+		p.leaveSlowFollower(winner.stream, lag, streams)
+	}
+}
+
+// leaveSlowFollower prefers a stream whose follower has recently had less than half of lag, which is that of slow.
+func (p *hedgePolicy) leaveSlowFollower(slow *outputStream, lag time.Duration, streams []*outputStream) {
+	slow.lastSlowResponse = slowResponse{lag, time.Now()}
+	for _, other := range streams {
+		last := other.lastSlowResponse
+		if other.isWellPlaced.Load() && (last.lag < lag/2 || time.Since(last.observedAt) >= standbyUseTime) {
+			p.preferred, p.preferredAt = other, time.Now()
+		}
 	}
 }
 
 func (p *hedgePolicy) isPreferred(stream *outputStream) bool {
-	return stream == p.lastWinner && time.Since(p.lastWinAt) < standbyUseTime
+	return stream == p.preferred && time.Since(p.preferredAt) < standbyUseTime
 }
 
 // runAttempts starts an attempt on another stream whenever the last one fails, is refuted or has a slow follower.

@@ -163,3 +163,41 @@ func TestOrdinalsOfAnEpochContinueAcrossStreamsAndTheFormatChange(t *testing.T) 
 		}
 	})
 }
+
+// countCommits appends requests for duration, and returns the number that each follower has committed.
+func (c *testCluster) countCommits(duration time.Duration) map[model.NodeID]int {
+	counts := map[model.NodeID]int{}
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
+		counts[c.appendAndFindStream().Follower.Node]++
+	}
+	return counts
+}
+
+func TestWriterLeavesAFollowerThatIsSlowerThanItsStandby(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		follower, standby := c.follower.process.Node, c.standby.process.Node
+		c.follower.delaySyncs(25 * time.Millisecond) // That is too little for a hedge.
+		require.Equal(t, 2, c.countCommits(15 * time.Second)[follower], "one block in 10 s tests the follower")
+
+		c.standby.delaySyncs(25 * time.Millisecond)
+		time.Sleep(settleTime)
+		require.Len(t, c.countCommits(time.Second), 2)
+		require.Len(t, c.countCommits(8*time.Second), 1, "the writer alternates between equally slow followers")
+
+		c.follower.delaySyncs(0)
+		time.Sleep(settleTime)
+		require.Zero(t, c.countCommits(5 * time.Second)[standby])
+		c.requireAcknowledgedRequests(c.standby)
+		c.requireNoSeal()
+	})
+}
+
+func TestWriterKeepsASlowFollowerIfItsStandbyIsColocated(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		separated := c.addZone(1)[0]
+		separated.delaySyncs(25 * time.Millisecond)
+		counts := c.countCommits(5 * time.Second)
+		require.Len(t, counts, 1)
+		require.Contains(t, counts, separated.process.Node)
+	})
+}

@@ -39,6 +39,10 @@ type outputStream struct {
 	publications chan *publishRequest
 	// isCancelling is true while the stream takes no block, because its last one is being cancelled.
 	isCancelling atomic.Bool
+	// isWellPlaced is true while the placement lists the follower, and it is not colocated.
+	isWellPlaced atomic.Bool
+	// lastSlowResponse belongs to the committer.
+	lastSlowResponse slowResponse
 }
 
 // outputSet keeps streams open with the most preferred followers that work.
@@ -204,6 +208,9 @@ func (o *outputSet) updateStreams(current *state.State, added ...*outputStream) 
 			return len(followers) + 1
 		}
 		return len(followers)
+	}
+	for _, stream := range streams {
+		stream.isWellPlaced.Store(getRank(stream) < len(followers) && !o.isColocated(current, stream.follower))
 	}
 	slices.SortStableFunc(streams, func(a, b *outputStream) int { return getRank(a) - getRank(b) })
 	o.streams.Store(&streams)
