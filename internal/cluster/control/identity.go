@@ -63,13 +63,19 @@ func changeIdentity(state *state.State, change *IdentityChange) (*model.Identity
 	if change.ExpectedNameRules != nil && !slices.Equal(*change.ExpectedNameRules, latest.NameRules) {
 		return nil, errors.New("the name rules have changed since they were read: check them and repeat the change")
 	}
+	// The frontier is before state.Time, so no epoch that an assembler may have read is affected.
+	earliest := state.Time.Add(identityChangeDelay)
+	if latest.From > earliest && latest.Revision < model.MaxRevision && state.AllowsFormat(model.FormatVersion6) {
+		rules.Revision++
+		state.Identity = append(slices.Clone(state.Identity[:len(state.Identity)-1]), &rules)
+		return &rules, nil
+	}
 	if len(state.Identity) >= maxIdentityCount {
 		return nil, fmt.Errorf("flow identity has changed %d times within the retention, which is the limit",
 			maxIdentityCount-1)
 	}
-	// The frontier is before state.Time, so no epoch that an assembler may have read is affected.
-	earliest := max(state.Time.Add(identityChangeDelay), latest.From.Add(state.Settings.Window+state.Settings.EpochLength))
-	rules.From = state.Settings.GetBucket(earliest).To
+	earliest = max(earliest, latest.From.Add(state.Settings.Window+state.Settings.EpochLength))
+	rules.From, rules.Revision = state.Settings.GetBucket(earliest).To, 0
 	state.Identity = append(slices.Clip(state.Identity), &rules)
 	return &rules, nil
 }

@@ -214,6 +214,7 @@ func TestIdentityChangesAreSpacedAndPruned(t *testing.T) {
 	first := loop.requireOperation(changeKeys).Rules
 	require.Greater(t, first.From, loop.state.Time.Add(identityChangeDelay))
 	require.Equal(t, first, loop.requireOperation(changeKeys).Rules)
+	loop.runSteps(int(first.From.Sub(loop.state.Time) / time.Second))
 	change := &IdentityChange{NameRules: &[]model.NameRule{{Pattern: `\d+`}}}
 	second := loop.requireOperation(Operation{ChangeIdentity: change}).Rules
 	require.Equal(t, first.TagKeys, second.TagKeys)

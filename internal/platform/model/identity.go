@@ -10,11 +10,16 @@ import (
 // MaxDurationThresholds limits the length of IdentityRules.DurationThresholds.
 const MaxDurationThresholds = 31
 
+// MaxRevision is the highest IdentityRules.Revision.
+const MaxRevision = 1<<7 - 1
+
 // IdentityRules define flow identity for the traces whose windows open at or after From. A value is
-// immutable, and From identifies it within a cluster.
+// immutable, and From and Revision identify it within a cluster.
 type IdentityRules struct {
 	// From is a bucket boundary, or zero for the cluster's first rules.
-	From      Time
+	From Time
+	// Revision counts the scheduled rules with the same From that these have replaced. It needs FormatVersion6.
+	Revision  int `cbor:",omitempty"`
 	TagKeys   []string
 	NameRules []NameRule
 	// MaxSiblingCount, unless zero, is the number of a node's equal child subtrees that count.
@@ -156,9 +161,10 @@ func (r EpochRules) HasIgnoreFlags() bool {
 
 // GetVersion returns a number that is equal for equal rules of one cluster.
 func (r EpochRules) GetVersion() uint64 {
-	version := uint64(r.Current.From)<<1 ^ r.KeepVersion>>2<<1
+	const revisionShift = 48 // Each revision has 7 bits.
+	version := uint64(r.Current.From)<<1 ^ uint64(r.Current.Revision)<<revisionShift ^ r.KeepVersion>>2<<1
 	if r.Previous != nil {
-		version |= 1
+		version ^= uint64(r.Previous.Revision)<<(revisionShift+7) | 1
 	}
 	if !r.IsVersion5 {
 		version |= 1 << 63

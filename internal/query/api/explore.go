@@ -22,6 +22,8 @@ type FlowHistory struct {
 	Buckets []Flow `json:"buckets"`
 	// UnsealedBuckets has the starts of those whose counts can still grow.
 	UnsealedBuckets []time.Time `json:"unsealed_buckets"`
+	// SamplingProbability is below 1 if the tracestate of the last representative of Buckets has a sampling threshold.
+	SamplingProbability float64 `json:"sampling_probability"`
 }
 
 // Changes is the response of GET /api/v1/changes. A flow is complete or has an external parent.

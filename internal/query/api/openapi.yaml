@@ -607,8 +607,11 @@ components:
         key: {type: string}
     FlowHistory:
       type: object
-      required: [fingerprint, first_seen, first_arrival, last_seen, bucket_count, buckets, unsealed_buckets]
+      required: [fingerprint, first_seen, first_arrival, last_seen, bucket_count, buckets, unsealed_buckets, sampling_probability]
       properties:
+        sampling_probability:
+          type: number
+          description: Below 1 if the tracestate of the last representative of buckets has a sampling threshold (ot=th).
         fingerprint: {$ref: "#/components/schemas/ID"}
         first_seen: {$ref: "#/components/schemas/Time"}
         first_arrival: &first_arrival

@@ -17,6 +17,10 @@ func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
 		p.Printf("It is a subset of an earlier shape. `flowdedup diff %s %s` shows the missing spans.",
 			history.Fingerprint, history.SubsetOf)
 	}
+	if probability := history.SamplingProbability; probability > 0 && probability < 1 {
+		p.Printf("An upstream sampler keeps %.3g%% of these traces, so each stands for about %.3g requests.",
+			100*probability, 1/probability)
+	}
 	p.PrintRow()
 	p.PrintRow("BUCKET", "TRACES", "ERRORS", "P50", "P99", "REPRESENTATIVE", "NOTES")
 	for _, flow := range history.Buckets {

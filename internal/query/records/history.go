@@ -85,16 +85,21 @@ func (r *Reader) getFlowHistory(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	samplingProbability, err := r.readSamplingProbability(ctx, keys[max(len(keys)-1, 0):])
+	if err != nil {
+		return nil, err
+	}
 	flows, err := r.DescribeKeys(ctx, keys)
 	return api.FlowHistory{
-		Fingerprint:     flow.Fingerprint,
-		FirstSeen:       flow.FirstSeen.UTC(),
-		LastSeen:        r.GetPresence(flow, model.TimeRange{To: query.MaxTime}).Newest.Bucket.UTC(),
-		SubsetOf:        subsetOf,
-		FirstArrival:    arrivals[0],
-		BucketCount:     r.GetPresence(flow, buckets).BucketCount,
-		UnsealedBuckets: unsealed,
-		Buckets:         flows,
+		SamplingProbability: samplingProbability,
+		Fingerprint:         flow.Fingerprint,
+		FirstSeen:           flow.FirstSeen.UTC(),
+		LastSeen:            r.GetPresence(flow, model.TimeRange{To: query.MaxTime}).Newest.Bucket.UTC(),
+		SubsetOf:            subsetOf,
+		FirstArrival:        arrivals[0],
+		BucketCount:         r.GetPresence(flow, buckets).BucketCount,
+		UnsealedBuckets:     unsealed,
+		Buckets:             flows,
 	}, err
 }
 

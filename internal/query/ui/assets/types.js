@@ -13,7 +13,8 @@
  * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
  *   further_windows: {trace_id: string, window_start: string}[]}} FlowRecord
  * @typedef {{fingerprint: string, first_seen: string, first_arrival: string | null, last_seen: string,
- *   bucket_count: number, buckets: Flow[], unsealed_buckets: string[], subset_of?: string}} FlowHistory
+ *   bucket_count: number, buckets: Flow[], unsealed_buckets: string[], subset_of?: string,
+ *   sampling_probability: number}} FlowHistory
  * @typedef {{service: string, name: string, tags: string[], count: number}} SpanLabel
  * @typedef {Flow & {trace_count: number, superset_trace_count: number, missing_spans: SpanLabel[]}} SubsetFlow
  * @typedef {Flow & {new_spans: SpanLabel[]}} IncompleteShape

@@ -76,6 +76,8 @@ export async function renderFlow(query) {
         `traces${countSuffix}: ${formatCount(record.occurrence_count)} · `,
         `with errors: ${formatCount(record.error_count)} · first seen ${formatFirstSeen(history)} · `,
         createElement("code", fingerprint)),
+      history.sampling_probability < 1 && createElement("p.muted", "An upstream sampler keeps ",
+        `${Number((100 * history.sampling_probability).toPrecision(3))}% of these traces. The counts are not adjusted.`),
       renderAsynchronously(() => renderLateWarning(record))),
     renderAsynchronously(() => renderHistory(record)),
     history.subset_of && createCard("Spans that it lacks", createElement("p.muted", subsetNote),
