@@ -179,9 +179,11 @@ func (b *Batch) encodeSpans(run *[maxRunSize]byte, codes *[maxRunSpans]byte) (of
 	var ignored uint32
 	for index := range spans {
 		span := &spans[index]
-		word := uint64(span.Class>>kindBits)<<statusShift | uint64(span.TimeDigest)&(1<<digestBits-1) |
-			uint64(model.EncodeSpanDuration(b.openDurations[index]))<<digestBits
-		binary.LittleEndian.PutUint64(run[offset:], word)
+		duration := model.EncodeSpanDuration(b.openDurations[index])
+		// Each write extends into the next field.
+		binary.LittleEndian.PutUint64(run[offset:], uint64(span.TimeDigest))
+		binary.LittleEndian.PutUint32(run[offset+digestBits/8:],
+			uint32(span.Class>>kindBits)<<model.SpanDurationBits|uint32(duration))
 		offset += timesSize
 		ignored |= uint32(span.TimeDigest>>ignoreShift) << (2 * index)
 	}

@@ -8,8 +8,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// TimeDigest is a hash of a span's start and end times. A run keeps digestBits of it, and a decoded span has its
-// duration above those. If the epoch's rules have model.EpochRules.HasIgnoreFlags, the highest two bits are those flags.
+// TimeDigest is a hash of a span's start and end times. A run keeps digestBits of it, and a decoded span has the
+// low bits of its duration above those. With model.EpochRules.HasIgnoreFlags, the highest two bits are those flags.
 type TimeDigest uint64
 
 const ignoreShift = 62

@@ -4,12 +4,12 @@
 // one end of a link. Its template is the part that recurs in other traces of the same flow, so a run
 // may refer to that of an earlier one. Integers are little-endian.
 //
-//	run:      header | span IDs, then the outer parent IDs (8 each) | times (6 each) |
+//	run:      header | span IDs, then the outer parent IDs (8 each) | times (9 each) |
 //	          ignore flags (4, optional) | matches (4, optional) | template, or the distance back to an equal one (2)
 //	link:     header | trace ID at the other end (16)
 //	header:   trace ID (16) | sequencedFlag + ordinal<<10 + arrival offset (4) |
 //	          outer parent count<<4 + span count, or the Kind of a link (1) | flags (1)
-//	times:    status code<<46 + model.SpanDuration<<24 + 24 bits of the TimeDigest
+//	times:    the low bits of the TimeDigest (6) | status code<<22 + model.SpanDuration (3)
 //	template: service hash (6) | span kind<<5 + parent number (1 each) | labels (8 each) |
 //	          previous labels (8 each, DualLabel only)
 //
@@ -33,7 +33,7 @@ const (
 	headerSize    = 22
 
 	idSize          = 8
-	timesSize       = 6
+	timesSize       = digestBits/8 + 3
 	optionSize      = 4
 	labelSize       = 8
 	serviceHashSize = 6
@@ -49,9 +49,8 @@ const (
 	ignoreOption  = 2 * optionSize
 	matchesOption = optionSize
 
-	parentBits  = 5
-	digestBits  = 24
-	statusShift = digestBits + model.SpanDurationBits
+	parentBits = 5
+	digestBits = 48
 
 	// MaxOrdinal is the highest request ordinal that a run can hold.
 	MaxOrdinal    = 1<<(31-arrivalBits) - 1
@@ -260,16 +259,17 @@ func (s Section) AppendSpans(spans []Span, offset int) []Span {
 
 // decodeSpans sets the fields of spans other than the service and the labels. codes is that part of the template.
 func (r Run) decodeSpans(spans []Span, codes []byte) {
-	// The word before the first ID stands for the parent number zero. A template or a distance follows the times.
+	// The word before the first ID stands for the parent number zero.
 	ids, times := r[headerSize-idSize:], r[r.getOptionsOffset()-len(spans)*timesSize:]
 	ignored := r.getIgnoreFlags()
 	for index := range spans {
-		span, code, word := &spans[index], codes[index], binary.LittleEndian.Uint64(times[index*timesSize:])
+		span, code, field := &spans[index], codes[index], times[index*timesSize:][:timesSize]
+		word := binary.LittleEndian.Uint32(field[timesSize-4:]) >> 8
 		parentNumber := int(code & (1<<parentBits - 1))
 		span.ID, span.ParentID = getWord(ids, 1+index), getWord(ids, parentNumber)&uint64(-parentNumber>>63)
-		span.TimeDigest = TimeDigest(word&(1<<statusShift-1) | uint64(ignored)<<ignoreShift)
-		span.Duration = model.SpanDuration(word >> digestBits & (1<<model.SpanDurationBits - 1))
-		span.Class = Class(word>>statusShift&3)<<kindBits | Class(code>>parentBits)
+		span.TimeDigest = TimeDigest(getWord(field, 0))&^ignoreFlags | TimeDigest(ignored)<<ignoreShift
+		span.Duration = model.SpanDuration(word & (1<<model.SpanDurationBits - 1))
+		span.Class = Class(word>>model.SpanDurationBits)<<kindBits | Class(code>>parentBits)
 		ignored >>= 2
 	}
 }

@@ -53,7 +53,7 @@ func getDecodedForm(span Span, duration time.Duration, batch *Batch) Span {
 		span.SetIgnoreFlags(false, false)
 	}
 	span.Duration = model.EncodeSpanDuration(duration)
-	span.TimeDigest = span.TimeDigest&(ignoreFlags|(1<<digestBits-1)) | TimeDigest(span.Duration)<<digestBits
+	span.TimeDigest = span.TimeDigest&(ignoreFlags|(1<<digestBits-1)) | TimeDigest(span.Duration)<<digestBits&^ignoreFlags
 	return span
 }
 
@@ -185,6 +185,20 @@ func TestVersion3SectionsDecodeToTheirSpansWithoutEntryFlags(t *testing.T) {
 	}
 }
 
+func TestSpansOfEqualDurationInSeparateRequestsHaveDistinctDigests(t *testing.T) {
+	const spanCount, duration = 200_000, 5_000_000
+	random, digests := rand.New(rand.NewPCG(5, 6)), map[uint64]bool{}
+	var batch Batch
+	for start := uint64(1.8e18); start < 1.8e18+spanCount*1e5; start += 1e5 {
+		batch.Reset(model.EpochRules{Current: &model.IdentityRules{}})
+		jittered := start + random.Uint64N(1e5)
+		*batch.AddSpan(&model.TraceID{1}, duration) = Span{ID: 1, TimeDigest: NewTimeDigest(jittered, jittered+duration)}
+		batch.EndRun()
+		digests[batch.AppendSpans(nil, 0)[0].TimeDigest.GetHash()] = true
+	}
+	require.Zero(t, spanCount-len(digests), "collision count")
+}
+
 func TestMatchesCostBytesOnlyInTheirRuns(t *testing.T) {
 	var batch Batch
 	batch.Reset(model.EpochRules{Current: &model.IdentityRules{}})
@@ -199,7 +213,7 @@ func TestMatchesCostBytesOnlyInTheirRuns(t *testing.T) {
 		masks, sizes = append(masks, run.GetMatches()), append(sizes, len(run))
 	}
 	require.Equal(t, []uint32{0, 1<<31 + 1, 0}, masks)
-	require.Equal(t, []int{74, 78, 74}, sizes)
+	require.Equal(t, []int{80, 84, 80}, sizes)
 }
 
 func TestRootsAndChildrenOfOuterParentsHaveDurations(t *testing.T) {
