@@ -21,12 +21,15 @@ import (
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/resources"
 )
 
 const (
 	minAgentSize = 1 << 20
 	// The garbage collector keeps an agent's heap below agentBaseMemory plus twice --request-memory, if it can.
 	agentBaseMemory = 32 << 20
+	// agentGCPercent saves 1 MB of RSS against the default, for no measurable CPU time.
+	agentGCPercent = 50
 )
 
 type agentCommand struct {
@@ -89,6 +92,10 @@ func (c *agentCommand) limitRuntime() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(agentBaseMemory + 2*int64(c.RequestMemory))
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(agentGCPercent)
+	}
+	runtime.MemProfileRate = 0
 	bufferpool.SetLimit(int64(c.RequestMemory) / 8)
 }
 
@@ -106,6 +113,8 @@ func (c *agentCommand) Run(ctx context.Context) error {
 	c.limitRuntime()
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	debug.FreeOSMemory()
+	resources.UnmapExecutablePages()
 	return agent.Run(ctx, agent.Config{
 		Host: host.NewSystemHost(), Endpoints: c.listEndpoints(), Zone: c.Zone, Credentials: c.Credentials,
 		OTLPGRPC: c.OTLPGRPC, OTLPHTTP: c.OTLPHTTP,

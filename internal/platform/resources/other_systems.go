@@ -14,3 +14,6 @@ func CoalesceTimers() {}
 
 // ScaleProcessors has an effect on Linux only.
 func ScaleProcessors(context.Context, *priority.Gate, notify.Signal) {}
+
+// UnmapExecutablePages does nothing on this system.
+func UnmapExecutablePages() {}
