@@ -148,7 +148,7 @@ func (c *connection) getAttemptLimits() (arrivalDeadline model.Time, timeout tim
 func (c *connection) getState() (minRoundTrip time.Duration, hasSpareCapacity bool) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
-	return c.minRoundTrip, c.hasSpareCapacity()
+	return min(c.minRoundTrip, c.pool.getMinRoundTrip()), c.hasSpareCapacity()
 }
 
 // avoid makes requests prefer the other connection, and the slot look for another node.

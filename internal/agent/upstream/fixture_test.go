@@ -41,7 +41,7 @@ type fakeNode struct {
 	agentapi.Node
 	isSilent, isDown, isDraining, isOverloaded bool
 	clusterID                                  uint64
-	latency                                    time.Duration
+	latency, probeDelay                        time.Duration
 	// results has the next results of Export. The last one repeats.
 	results      []Result
 	exportCount  int
@@ -198,7 +198,7 @@ func (s *fakeSession) Export(ctx context.Context, payload Payload, arrivalDeadli
 }
 
 func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
-	if err := s.waitForAnswer(ctx, 5*time.Millisecond); err != nil {
+	if err := s.waitForAnswer(ctx, 5*time.Millisecond+s.copyNode().probeDelay); err != nil {
 		return agentapi.Topology{}, err
 	}
 	self := s.copyNode()

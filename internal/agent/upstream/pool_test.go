@@ -81,6 +81,18 @@ func TestStandbyReplacesAFailedPrimaryAtFirst(t *testing.T) {
 	})
 }
 
+func TestNodeThatIsSlowFromItsFirstProbeOnDelaysNoRequest(t *testing.T) {
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newFakeCluster(t, "a1", "a2", "b1")
+			c.nodes[0].latency, c.nodes[0].probeDelay = 5*time.Second, 900*time.Millisecond
+			c.startPool("b1:4317").deliverConcurrently(1000, time.Second, func(_ Result, latency time.Duration) {
+				assert.Less(t, latency, time.Second)
+			})
+		})
+	}
+}
+
 func TestAgentStaysWhenAllNodesAreSlow(t *testing.T) {
 	runWithPool(t, func(t *testing.T, c *fakeCluster) {
 		primary := c.getNode(primarySlot)

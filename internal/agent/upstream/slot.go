@@ -188,6 +188,10 @@ func (s *slot) installConnection(c *connection) error {
 	if p.rankConnection(s.index, c) >= p.rankConnection(s.index, previous) {
 		return errNoImprovement
 	}
+	isSlow := c.minRoundTrip-minSlowDuration/2 > p.getMinRoundTrip()
+	if isSlow && previous != nil && previous.isUsable() && previous.target.isLearned {
+		return errNoImprovement
+	}
 	if previous != nil {
 		previous.retireLocked(errSuperseded)
 	}

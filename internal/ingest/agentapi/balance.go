@@ -46,13 +46,13 @@ type Totals struct {
 	Latency                 time.Duration
 }
 
-// addInterval updates the measured fields with the change of the totals during elapsed.
+// addInterval updates the measured fields with the change of the totals during elapsed, which is an exchangeInterval.
 func (l *Load) addInterval(previous, current Totals, elapsed time.Duration) {
 	spanRate := float64(current.SpanCount-previous.SpanCount) / elapsed.Seconds()
 	l.SpanRate += (spanRate - l.SpanRate) * min(elapsed.Seconds()/ratePeriod.Seconds(), 1)
-	// An idle node's latency decays too.
-	requestCount := max(current.RequestCount-previous.RequestCount, 1)
-	l.Latency = (l.Latency + (current.Latency-previous.Latency)/time.Duration(requestCount)) / 2
+	// The delay of the timer counts as a request, so that a node without agents knows whether it is still slow.
+	latency := current.Latency - previous.Latency + elapsed - exchangeInterval
+	l.Latency = (l.Latency + latency/time.Duration(current.RequestCount-previous.RequestCount+1)) / 2
 }
 
 func (l *Load) getCapacity() float64 { return float64(l.CoreCount) * l.Efficiency }

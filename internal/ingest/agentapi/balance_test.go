@@ -61,7 +61,7 @@ func (n *modelNode) serveSecond() {
 	spanCount, previous := float64(n.agentCount*modelAgentRate)*(0.95+rand.Float64()/10), n.totals
 	n.backlog = max(n.backlog+spanCount-n.capacity, 0)
 	n.latency = time.Duration((0.005/max(1-spanCount/n.capacity, 0.05) + n.backlog/n.capacity) * float64(time.Second))
-	n.totals = Totals{previous.SpanCount + uint64(spanCount), previous.RequestCount + 1, previous.Latency + n.latency}
+	n.totals = Totals{previous.SpanCount + uint64(spanCount), previous.RequestCount + 99, previous.Latency + 99*n.latency}
 	n.Load.addInterval(previous, n.totals, time.Second)
 }
 
