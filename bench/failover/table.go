@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/agentfleet"
@@ -24,9 +25,9 @@ type table struct {
 
 	rowCount                   int
 	usedTimes                  []time.Duration
-	attemptCount, failureCount int64
-	// requestCount counts the exports, and addedCount the attempts beyond them.
-	requestCount, addedCount int64
+	requestCount, failureCount int64
+	// These have sums over the agents: the latest, and those at faultStart.
+	total, totalBefore upstream.Status
 
 	mutex     sync.Mutex
 	latencies loadgen.LatencyHistogram
@@ -41,10 +42,12 @@ func (t *table) addAcknowledgement(acknowledgement loadgen.Acknowledgement) {
 }
 
 func (t *table) addSample(sample loadgen.Sample) {
-	agentCounts, remoteCount, attemptCount := map[model.NodeID]int{}, 0, int64(0)
+	agentCounts, remoteCount := map[model.NodeID]int{}, 0
+	t.total = upstream.Status{}
 	for _, status := range t.fleet.ListStatuses() {
 		agentCounts[status.Primary.ID]++
-		attemptCount += status.AttemptCount
+		t.total.AttemptCount += status.AttemptCount
+		t.total.CopyCount += status.CopyCount
 		if status.Primary.Zone != status.Zone {
 			remoteCount++
 		}
@@ -52,10 +55,10 @@ func (t *table) addSample(sample loadgen.Sample) {
 	requestCount := sample.Attempts.Acknowledged + sample.Attempts.GetFailureCount()
 	if t.rowCount++; t.rowCount > int(t.faultStart.Seconds()) {
 		t.requestCount += requestCount
-		t.addedCount += attemptCount - t.attemptCount - requestCount
 		t.failureCount += sample.Attempts.GetFailureCount()
+	} else {
+		t.totalBefore = t.total
 	}
-	t.attemptCount = attemptCount
 	var columns strings.Builder
 	for index, node := range t.nodes {
 		usedTime := t.limiter.getUsedTime(index)
@@ -68,6 +71,9 @@ func (t *table) addSample(sample loadgen.Sample) {
 }
 
 func (t *table) printTotals() {
-	fmt.Printf("from the fault on: %s, %d of %d exports failed, the agents added %.1f%% attempts\n",
-		t.latencies.GetLatency(), t.failureCount, t.requestCount, 100*float64(t.addedCount)/float64(max(t.requestCount, 1)))
+	requestCount := float64(max(t.requestCount, 1))
+	fmt.Printf("from the fault on: %s, %d of %d exports failed; for each export %.3f attempts and %.3f second copies\n",
+		t.latencies.GetLatency(), t.failureCount, t.requestCount,
+		float64(t.total.AttemptCount-t.totalBefore.AttemptCount)/requestCount,
+		float64(t.total.CopyCount-t.totalBefore.CopyCount)/requestCount)
 }

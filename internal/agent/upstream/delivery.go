@@ -8,19 +8,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/otlp"
-	"flowdedup/internal/platform/callstack"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
 
 const (
-	// An attempt is slow after minSlowDuration, two round trips, and slowDurationPerByte for each byte.
-	minSlowDuration     = 300 * time.Millisecond
-	slowDurationPerByte = 20 * time.Nanosecond
-	// The agent leaves a slow node only if the repeat was decisiveSpeedup times as fast. While all nodes are slow, either
-	// can win.
-	decisiveSpeedup = 4
-
 	// The delay between two rounds doubles from firstRetryDelay to maxRetryDelay, unless a limit or an overload sets it.
 	firstRetryDelay = 50 * time.Millisecond
 	maxRetryDelay   = time.Second
@@ -43,8 +35,7 @@ type Request struct {
 	MayRetry func() bool
 }
 
-// delivery is the state of one call of Deliver. It consists of rounds, each of which has an attempt on the best
-// connection and at most one on the alternative.
+// delivery is the state of one call of Deliver. It consists of rounds.
 type delivery struct {
 	Request
 	pool *Pool
@@ -56,18 +47,12 @@ type delivery struct {
 	hasSpareCapacity bool
 }
 
-// attempt is a finished attempt.
-type attempt struct {
-	connection *connection
-	result     Result
-	duration   time.Duration
-}
-
 // Deliver sends request until it is acknowledged or rejected, or until shortly before ctx ends. The result's
 // AttemptCount is the number of attempts that were or may have been saved. If there is one, a failure is Unconfirmed.
 // Err has the status that a node sends for the result's Outcome.
 func (p *Pool) Deliver(ctx context.Context, request Request) Result {
 	d := &delivery{Request: request, pool: p}
+	defer func() { p.copyCount.Add(int64(max(d.savedCount-1, 0))) }()
 	if !request.isMergeable() {
 		return d.runRounds(ctx, 0)
 	}
@@ -85,7 +70,7 @@ func (p *Pool) Deliver(ctx context.Context, request Request) Result {
 func (d *delivery) runRounds(ctx context.Context, roundCount int) Result {
 	p := d.pool
 	if roundCount == 0 {
-		p.addRepeatShare()
+		p.addRepeatBudget(repeatShare)
 	}
 	for {
 		first, changed, err := p.acquireConnection()
@@ -128,63 +113,12 @@ func (d *delivery) waitForRetry(ctx context.Context, roundCount int) bool {
 	return d.mayRetry() && host.Sleep(ctx, delay) == nil && d.mayRetry()
 }
 
-// runRound returns when all of its attempts have ended.
-func (d *delivery) runRound(ctx context.Context, first *connection) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	finished, startedCount := make(chan attempt, slotCount), 0
-	startAttempt := func(c *connection) {
-		if c != nil {
-			startedCount++
-			go func() {
-				callstack.Grow()
-				start := time.Now()
-				result := c.export(ctx, d.Payload)
-				finished <- attempt{c, result, time.Since(start)}
-			}()
-		}
-	}
-	start, hasFirstFailed := time.Now(), false
-	startAttempt(first)
-	minRoundTrip, _ := first.getState()
-	slowTicker := time.NewTicker(minSlowDuration + 2*minRoundTrip + time.Duration(len(d.Data))*slowDurationPerByte)
-	defer slowTicker.Stop()
-	for finishedCount := 0; finishedCount < startedCount; {
-		isRepeat := false
-		select {
-		case <-slowTicker.C:
-			isRepeat = true
-		case last := <-finished:
-			d.addResult(last, finishedCount == 0)
-			finishedCount++
-			if d.isComplete(last.result) {
-				cancel()
-			}
-			isBetter := hasFirstFailed || last.duration < time.Since(start)/decisiveSpeedup
-			if last.connection == first {
-				hasFirstFailed = last.result.Outcome != Acknowledged
-			} else if last.result.Outcome == Acknowledged && isBetter {
-				first.avoid()
-			}
-			if last.result.Outcome != Refused && last.result.Outcome != Unconfirmed {
-				continue
-			}
-		}
-		if ctx.Err() == nil {
-			d.pool.requestProbes(first)
-		}
-		if ctx.Err() == nil && startedCount == 1 {
-			startAttempt(d.pool.acquireAlternative(first, isRepeat))
-		}
-	}
-}
-
 // isComplete reports whether result has saved every valid span.
 func (d *delivery) isComplete(result Result) bool {
 	return result.Outcome == Acknowledged && result.RejectedSpans <= d.InvalidSpanCount
 }
 
-func (d *delivery) addResult(last attempt, isFirstOfRound bool) {
+func (d *delivery) addResult(last *attempt, isFirstOfRound bool) {
 	if last.result.Outcome == Acknowledged || last.result.Outcome == Unconfirmed {
 		d.savedCount += max(last.result.AttemptCount, 1)
 	}

@@ -164,7 +164,7 @@ func (d *delivery) runMergedRound(ctx context.Context, process uint64) bool {
 	select {
 	case <-g.isDone:
 	case <-ctx.Done():
-		d.result, d.savedCount = Result{Outcome: Unconfirmed, Err: ctx.Err()}, slotCount
+		d.result, d.savedCount = Result{Outcome: Unconfirmed, Err: ctx.Err()}, maxRoundAttemptCount
 		return true
 	}
 	if g.merged == nil {

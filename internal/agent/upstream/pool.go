@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,7 @@ type Pool struct {
 	tasks                   sync.WaitGroup
 	attempts                *prometheus.CounterVec
 	repeats, mergedRequests prometheus.Counter
+	copyCount               atomic.Int64
 	merger                  merger
 
 	// mutex also guards the mutable fields of every connection.
@@ -71,6 +73,9 @@ type Pool struct {
 	// learned has the nodes of the latest topology.
 	learned  []target
 	failures map[targetKey]failure
+	// suspectZone is that of the node that has last failed, at suspectedAt.
+	suspectZone string
+	suspectedAt time.Time
 	// changed follows each change of a slot or of a connection's state.
 	changed      notify.Broadcast
 	lastError    error
@@ -121,14 +126,16 @@ type Status struct {
 	Primary agentapi.Node
 	// AttemptCount counts the finished attempts.
 	AttemptCount int64
+	// CopyCount counts those that may have been saved, apart from one for each request.
+	CopyCount int64
 }
 
 // GetStatus returns the current Status.
 func (p *Pool) GetStatus() Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	status := Status{Zone: p.config.Zone, AttemptCount: p.attemptCount}
-	if c := p.findConnection(nil); c != nil {
+	status := Status{Zone: p.config.Zone, AttemptCount: p.attemptCount, CopyCount: p.copyCount.Load()}
+	if c := p.findConnection(); c != nil {
 		status.Primary = c.topology.Self
 	}
 	return status
@@ -143,7 +150,7 @@ func (p *Pool) CheckReadiness() error {
 			return nil
 		}
 	}
-	if p.findConnection(nil) != nil {
+	if p.findConnection() != nil {
 		return errors.New("the connected nodes refuse spans or drain")
 	}
 	return p.describeDisconnection()
@@ -155,9 +162,9 @@ func (p *Pool) describeDisconnection() error {
 }
 
 // findConnection returns the best connection other than excluded, or nil. It requires mutex.
-func (p *Pool) findConnection(excluded *connection) (best *connection) {
+func (p *Pool) findConnection(excluded ...*connection) (best *connection) {
 	for _, c := range p.connections {
-		if c != nil && c != excluded && (best == nil || !best.isUsable() && c.isUsable()) {
+		if c != nil && !slices.Contains(excluded, c) && (best == nil || !best.isUsable() && c.isUsable()) {
 			best = c
 		}
 	}
@@ -179,7 +186,7 @@ func (p *Pool) getMinRoundTrip() time.Duration {
 // promoteStandby exchanges the slots if only the standby is usable. The standbys of a node's agents are spread over the
 // other zones, whereas the rest of its zone may lack the capacity for them. It requires mutex.
 func (p *Pool) promoteStandby() {
-	if best := p.findConnection(nil); best != nil && best == p.connections[standbySlot] {
+	if best := p.findConnection(); best != nil && best == p.connections[standbySlot] {
 		p.swapSlots()
 	}
 }
@@ -196,7 +203,7 @@ func (p *Pool) swapSlots() {
 func (p *Pool) acquireConnection() (*connection, <-chan struct{}, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	c := p.findConnection(nil)
+	c := p.findConnection()
 	if c == nil {
 		return nil, p.changed.WatchNext(), p.describeDisconnection()
 	}
@@ -204,17 +211,17 @@ func (p *Pool) acquireConnection() (*connection, <-chan struct{}, error) {
 	return c, nil, nil
 }
 
-// acquireAlternative returns a connection other than first whose node has spare capacity, or nil. With isRepeat, the
-// attempt on first is still pending, and the result is charged to the repeat budget.
-func (p *Pool) acquireAlternative(first *connection, isRepeat bool) *connection {
+// acquireAlternative returns a connection that is not in used and whose node has spare capacity, or nil. With isRepeat,
+// an attempt on one of used is still pending, and the result is charged to the repeat budget.
+func (p *Pool) acquireAlternative(used []*connection, isRepeat bool) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	c := p.findConnection(first)
+	c := p.findConnection(used...)
 	if c == nil || !c.hasSpareCapacity() {
 		return nil
 	}
 	if isRepeat {
-		isLeaving := first.isAvoided() && !c.isAvoided()
+		isLeaving := used[len(used)-1].isAvoided() && !c.isAvoided()
 		if p.repeatBudget < 1 && (!isLeaving || p.repeatBudget < -maxRepeatDebt) {
 			return nil
 		}
@@ -225,19 +232,22 @@ func (p *Pool) acquireAlternative(first *connection, isRepeat bool) *connection 
 	return c
 }
 
-func (p *Pool) addRepeatShare() {
+func (p *Pool) addRepeatBudget(amount float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.repeatBudget = min(p.repeatBudget+repeatShare, maxRepeatBudget)
+	p.repeatBudget = min(p.repeatBudget+amount, maxRepeatBudget)
 }
 
-// requestProbes follows a sign that the known state of suspect, or of its alternative, is out of date.
+// requestProbes follows a sign that the known state of suspect, which may be retired, or of an alternative is
+// out of date.
 func (p *Pool) requestProbes(suspect *connection) {
+	suspect.needsProbe.NotifyOne()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	suspect.needsProbe.NotifyOne()
-	if other := p.findConnection(suspect); other != nil {
-		other.needsProbe.NotifyOne()
+	for _, c := range p.connections {
+		if c != nil {
+			c.needsProbe.NotifyOne()
+		}
 	}
 }
 

@@ -93,6 +93,23 @@ func TestNodeThatIsSlowFromItsFirstProbeOnDelaysNoRequest(t *testing.T) {
 	}
 }
 
+// A node whose followers are both in the failed zone answers probes, but commits nothing for seconds.
+func TestNoRequestTakesTwoSecondsWhenAZoneAndAnotherNodeFail(t *testing.T) {
+	for range 20 {
+		for silentSlot := range slotCount {
+			synctest.Test(t, func(t *testing.T) {
+				c := newFakeCluster(t, "a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3").startPool("a1:4317")
+				silentZone, stuck := c.getNode(silentSlot).Zone, c.getNode(slotCount-1-silentSlot)
+				c.withNodes(func(node *fakeNode) { node.isSilent, stuck.latency = node.Zone == silentZone, 5*time.Second })
+				c.deliverConcurrently(50, 200*time.Millisecond, func(result Result, latency time.Duration) {
+					assert.Equal(t, Acknowledged, result.Outcome)
+					assert.Less(t, latency, 2*time.Second)
+				})
+			})
+		}
+	}
+}
+
 func TestAgentStaysWhenAllNodesAreSlow(t *testing.T) {
 	runWithPool(t, func(t *testing.T, c *fakeCluster) {
 		primary := c.getNode(primarySlot)

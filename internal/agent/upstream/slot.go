@@ -88,7 +88,7 @@ func (s *slot) run(ctx context.Context) {
 func (s *slot) waitForFirstPrimary(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.pool.mutex.Lock()
-		isConnected, changed := s.pool.findConnection(nil) != nil, s.pool.changed.WatchNext()
+		isConnected, changed := s.pool.findConnection() != nil, s.pool.changed.WatchNext()
 		s.pool.mutex.Unlock()
 		if isConnected {
 			break
@@ -109,8 +109,8 @@ func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	candidates = slices.Concat(candidates, p.learned)
 	current := p.connections[s.index]
+	candidates = slices.Concat(candidates, p.listCandidates(current == nil || !current.isUsable()))
 	bestRank, maxBackoff := p.rankConnection(s.index, current), s.getMaxBackoff()
 	retryDelay = maxBackoff
 	for _, candidate := range candidates {
@@ -146,7 +146,7 @@ func (s *slot) getMaxBackoff() time.Duration {
 	switch current := s.pool.connections[s.index]; {
 	case current != nil && current.isUsable():
 		return maxConnectedBackoff
-	case s.pool.findConnection(nil) != nil:
+	case s.pool.findConnection() != nil:
 		return maxEmptySlotBackoff
 	}
 	return maxDisconnectedBackoff
@@ -220,6 +220,7 @@ func (p *Pool) recordConnectionEnd(c *connection) {
 		p.addFailure(c.target, 0)
 	}
 	if c.isAvoided() {
+		p.suspectZone, p.suspectedAt = c.topology.Self.Zone, time.Now()
 		p.addFailure(c.target, avoidanceDuration)
 	}
 }
@@ -243,6 +244,7 @@ func (s *slot) recordDialFailure(ctx context.Context, failed target, err error) 
 		return
 	}
 	s.prefersEndpoints = failed.isLearned
+	s.pool.suspectZone, s.pool.suspectedAt = failed.Zone, time.Now()
 	s.warnings.Do(func() {
 		s.pool.config.Logger.Warn("cannot connect to a node", "address", failed.Address, "error", err)
 	})

@@ -8,7 +8,10 @@ import (
 	"flowdedup/internal/ingest/agentapi"
 )
 
-const lookupTimeout = 2 * time.Second
+const (
+	lookupTimeout     = 2 * time.Second
+	suspicionDuration = 5 * time.Second
+)
 
 // A rank orders the targets of a slot, best first.
 const (
@@ -77,6 +80,20 @@ func (p *Pool) resolveName(ctx context.Context, name string) (hostNames []string
 		return []string{name}
 	}
 	return hostNames
+}
+
+// listCandidates returns the learned targets. With isUrgent, the zone of a node that has just failed comes last, because
+// each node of a failed zone would take a dial's timeout. It requires mutex.
+func (p *Pool) listCandidates(isUrgent bool) []target {
+	var others, suspects []target
+	for _, candidate := range p.learned {
+		if isUrgent && candidate.Zone == p.suspectZone && time.Since(p.suspectedAt) < suspicionDuration {
+			suspects = append(suspects, candidate)
+		} else {
+			others = append(others, candidate)
+		}
+	}
+	return append(others, suspects...)
 }
 
 // rankTarget requires mutex.
