@@ -103,13 +103,19 @@ func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
 
 // encodeSpan is scanSpan for a scan that encodes.
 func (s *scanState) encodeSpan(span []byte) error {
+	matched := s.lookahead.getTemplate()
 	s.lookahead.skipSpan()
 	if cap(span)-len(span) < template.Padding {
 		s.spanBuffer = append(slices.Grow(s.spanBuffer[:0], len(span)+template.Padding), span...)
 		span = s.spanBuffer
 	}
-	shapes := s.hashShapes(span)
-	matched, isFrequent := s.matchHintedShapes(span, shapes)
+	var shapes spanShapes
+	isFrequent := false
+	// encodeHintedSpans has tried a complete template.
+	if matched.isComplete || !s.matchTemplate(span, matched) {
+		shapes = s.hashShapes(span)
+		matched, isFrequent = s.matchHintedShapes(span, shapes)
+	}
 	if matched != nil && matched.isComplete && !isFrequent && s.tryAddMatch(span, matched) {
 		return nil
 	}

@@ -27,7 +27,34 @@ type TextReplacer struct {
 // ReplaceInRequest returns request with the replacements, or request itself if there are none. It does not modify
 // request.
 func (t *TextReplacer) ReplaceInRequest(request []byte) ([]byte, error) {
-	walker := replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1), request: request}
+	return t.replaceInRequest(request, spanSelection{})
+}
+
+// ReplaceInSpans is ReplaceInRequest for a valid request in which only resources, scopes and the spans at indexes can
+// have a replacement. indexes ascends, and counts all spans of request.
+func (t *TextReplacer) ReplaceInSpans(request []byte, indexes []int) ([]byte, error) {
+	return t.replaceInRequest(request, spanSelection{isActive: true, indexes: indexes})
+}
+
+// spanSelection has the indexes of the spans that are still to be visited. The zero value selects all.
+type spanSelection struct {
+	isActive  bool
+	indexes   []int
+	nextIndex int
+}
+
+// selectSpan must be called for each span.
+func (s *spanSelection) selectSpan() (isSelected bool) {
+	isSelected = len(s.indexes) > 0 && s.indexes[0] == s.nextIndex
+	if isSelected {
+		s.indexes = s.indexes[1:]
+	}
+	s.nextIndex++
+	return isSelected || !s.isActive
+}
+
+func (t *TextReplacer) replaceInRequest(request []byte, spans spanSelection) ([]byte, error) {
+	walker := replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1), request: request, spans: spans}
 	walker.visitMessage(tracesDataMessage, request, 0, 0)
 	if walker.isInvalid {
 		return nil, validateMessage(tracesDataMessage, request, 0)
@@ -44,6 +71,7 @@ type replacementWalker struct {
 	// minNumber is the lowest magnitude with MinSize digits.
 	minNumber float64
 	request   []byte
+	spans     spanSelection
 	// output is the rewritten request[:copiedEnd]. It is nil until the first replacement.
 	output             []byte
 	copiedEnd          int
@@ -95,7 +123,7 @@ func (w *replacementWalker) visitMessage(message messageType, data []byte, offse
 // visitMessageField visits the current field of reader, whose tag is at fieldStart, and corrects its length prefix.
 func (w *replacementWalker) visitMessageField(message messageType, reader *fieldReader, fieldStart, offset, depth int) {
 	value := reader.getValue()
-	if message == keyValueMessage && w.isUnchangedAttribute(value) {
+	if message == keyValueMessage && w.isUnchangedAttribute(value) || message == spanMessage && !w.spans.selectSpan() {
 		return
 	}
 	if message == keyValueMessage && w.ExemptKeys[string(findLastValue(value, tagKey))] {

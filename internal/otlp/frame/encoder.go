@@ -103,11 +103,12 @@ func (e *Encoder) scanRequest(
 }
 
 // maskRequest returns nil if request, which builder has, needs no masking.
-func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) ([]byte, error) {
-	if builder.hasRecord && !e.checker.HasCardNumber(&builder.Record, builder.dictionary) {
-		return nil, nil
+func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) (masked []byte, err error) {
+	if builder.hasRecord {
+		masked, err = e.checker.MaskRequest(request, &builder.Record, builder.dictionary)
+	} else {
+		masked, err = e.masker.MaskRequest(request)
 	}
-	masked, err := e.masker.MaskRequest(request)
 	if len(masked) == 0 || &masked[0] == &request[0] {
 		return nil, err
 	}

@@ -178,6 +178,19 @@ func TestMaskingOfTheShortestNumbersAtEveryAlignmentEqualsMaskRequest(t *testing
 	}
 }
 
+func TestMaskingOfSomeSpansAmongManyEqualsMaskRequest(t *testing.T) {
+	check, random := newMaskingCheck(), rand.New(rand.NewPCG(1, 7))
+	for range 200 {
+		var request []byte
+		for range 1 + random.IntN(20) {
+			text := []string{testCard, "4111111111111112", "text", "text"}[random.IntN(4)]
+			request = append(request, encodeWithText(random.IntN(17), text)...)
+		}
+		check.checkRequest(t, request)
+	}
+	require.Positive(t, min(check.maskedCount, check.keptCount))
+}
+
 func TestMaskingOfGeneratedRequestsEqualsMaskRequest(t *testing.T) {
 	check := newMaskingCheck()
 	for _, request := range GenerateRequests(t, loadgen.Config{Encoder: loadgen.EncoderGo, Flows: 30}, 100) {

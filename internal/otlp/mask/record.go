@@ -11,9 +11,11 @@ import (
 // minSlotSize is the size of the shortest literal with a card number: a length, a tag, and 10^12 as a varint.
 const minSlotSize = 8
 
-// RecordChecker finds out whether MaskRequest changes a request, from its record of columns. It examines each entry of
-// the dictionary once, and then only the variable parts of spans. It is safe for concurrent use.
+// RecordChecker finds the card numbers of a request in its record of columns. It examines each entry of the dictionary
+// once, and then only the variable parts of spans. It is safe for concurrent use.
 type RecordChecker struct {
+	replacer *otlp.TextReplacer
+
 	mutex      sync.Mutex
 	detector   *otlp.ReplacementDetector
 	record     *columns.Record
@@ -33,11 +35,24 @@ type entryCheck struct {
 
 // NewRecordChecker returns a checker for the requests of m.
 func (m *Masker) NewRecordChecker() *RecordChecker {
-	return &RecordChecker{detector: m.replacer.NewDetector()}
+	return &RecordChecker{replacer: &m.replacer, detector: m.replacer.NewDetector()}
 }
 
-// HasCardNumber takes a result of otlp.Scanner.EncodeLosslessly, and its dictionary.
-func (c *RecordChecker) HasCardNumber(record *columns.Record, dictionary *otlp.Dictionary) bool {
+// MaskRequest is Masker.MaskRequest for a request whose record otlp.Scanner.EncodeLosslessly has built with dictionary.
+// It parses only the spans that change.
+func (c *RecordChecker) MaskRequest(
+	request []byte, record *columns.Record, dictionary *otlp.Dictionary,
+) ([]byte, error) {
+	spanIndexes, changesContext := c.findChanges(record, dictionary)
+	if len(spanIndexes) == 0 && !changesContext {
+		return request, nil
+	}
+	return c.replacer.ReplaceInSpans(request, spanIndexes)
+}
+
+func (c *RecordChecker) findChanges(
+	record *columns.Record, dictionary *otlp.Dictionary,
+) (spanIndexes []int, changesContext bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if dictionary != c.dictionary {
@@ -45,17 +60,16 @@ func (c *RecordChecker) HasCardNumber(record *columns.Record, dictionary *otlp.D
 	}
 	c.record = record
 	for _, group := range record.Groups {
-		if group.HasNewResource && c.changesContext(group.Resource, c.detector.ChangesResource) ||
-			c.changesContext(group.Scope, c.detector.ChangesScope) {
-			return true
-		}
+		changesContext = changesContext || c.changesContext(group.Scope, c.detector.ChangesScope) ||
+			group.HasNewResource && c.changesContext(group.Resource, c.detector.ChangesResource)
 	}
 	for index := range record.Spans {
 		if c.changesSpan(&record.Spans[index]) {
-			return true
+			spanIndexes = append(spanIndexes, index)
 		}
 	}
-	return false
+	c.record = nil
+	return spanIndexes, changesContext
 }
 
 func (c *RecordChecker) locateEntry(id columns.EntryID) **entryCheck {
