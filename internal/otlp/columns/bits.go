@@ -6,16 +6,18 @@ import (
 )
 
 const (
-	// A word of 64 bits at any byte offset has maxFieldBits from each of its first eight bits.
-	maxFieldBits = 57
+	// A field of maxFieldBits fits in a word at any of its first eight bits, and leaves its last one free.
+	maxFieldBits = 56
 	wordSize     = 8
 
-	// A number is its bit length in lengthBits, and its bits below the highest. From fullLength on it has 64 bits.
-	lengthBits = 6
-	fullLength = maxFieldBits
+	// A number is a class, and the bits that numberClasses gives it.
+	classBits = 5
+	// smallClass has all numbers below 1<<smallBits but zero, and fullClass all that fit no other.
+	smallClass, smallBits = 1, 11
+	fullClass             = 1<<classBits - 1
 
-	// A row has the codes of three distances, and the lengths of two numbers.
-	minRowBits = 3 + 2*lengthBits
+	// A row has the codes of three distances, and the classes of two numbers.
+	minRowBits = 3 + 2*classBits
 	maxRowSize = wordSize
 	// maxValuesSize bounds the bytes of a span's entry index, packed size and two numbers.
 	maxValuesSize = idSize + 1 + 2*wordSize
@@ -33,21 +35,20 @@ type bitWriter struct {
 func (w *bitWriter) writeField(value uint64, count uint) {
 	pending, total := w.pending|value<<(w.count%8), w.count+count
 	binary.LittleEndian.PutUint64(w.output[w.size:], pending)
-	// Two shifts, because the distance can be 64.
-	w.size, w.count, w.pending = w.size+total/8, total%8, pending>>(total&^7/2%64)>>(total&^7/2%64)
+	w.size, w.count, w.pending = w.size+total/8, total%8, pending>>(total&56)
 }
 
-// writeNumber writes the bits of value, and returns its length.
-func (w *bitWriter) writeNumber(value uint64) (length uint64) {
-	length = uint64(bits.Len64(value))
-	if length >= fullLength {
+// writeNumber writes the bits of value, and returns its class.
+func (w *bitWriter) writeNumber(value uint64) (class uint64) {
+	class = uint64(classesByLength[bits.Len64(value)])
+	if class == fullClass {
 		w.writeField(value&(1<<32-1), 32)
 		w.writeField(value>>32, 32)
-		return fullLength
+		return class
 	}
-	count := uint(bits.Len64(value >> 1))
-	w.writeField(value&^(1<<(count%64)), count)
-	return length
+	shape := &numberClasses[class]
+	w.writeField(value&shape.mask, uint(shape.count))
+	return class
 }
 
 func (w *bitWriter) getBytes() []byte { return w.output[:w.size+(w.count+7)/8] }
@@ -73,21 +74,29 @@ func readWord(data []byte, position uint) uint64 {
 	return binary.LittleEndian.Uint64(data[offset:offset+wordSize]) >> (position % 8)
 }
 
-// numberShapes has the highest bit of a number of each length, and the mask and count of the others. It is
-// constant.
-var numberShapes = func() (shapes [1 << lengthBits]struct{ highest, mask, count uint64 }) {
-	for length := 1; length < fullLength; length++ {
-		shapes[length].highest, shapes[length].mask, shapes[length].count = 1<<(length-1), 1<<(length-1)-1, uint64(length-1)
+// numberClass describes the numbers that have the bit highest, and count bits, those of mask, below it.
+type numberClass struct{ highest, mask, count uint64 }
+
+// numberClasses covers nanoseconds up to 18 minutes without a wasted bit. classesByLength is indexed by a number's bit
+// length. Both are constant.
+var numberClasses, classesByLength = func() (classes [fullClass]numberClass, byLength [65]uint8) {
+	for length := 1; length < len(byLength); length++ {
+		class := min(max(length-smallBits, 0)+smallClass, fullClass)
+		byLength[length] = uint8(class)
+		if class > smallClass && class < fullClass {
+			classes[class] = numberClass{1 << (length - 1), 1<<(length-1) - 1, uint64(length - 1)}
+		}
 	}
-	return shapes
+	classes[smallClass] = numberClass{0, 1<<smallBits - 1, smallBits}
+	return classes, byLength
 }()
 
-// readNumber returns the number of that length at position, and the position after it.
-func readNumber(data []byte, position uint, length uint32) (value uint64, end uint) {
-	if length >= fullLength {
+// readNumber returns the number of class at position, and the position after it.
+func readNumber(data []byte, position uint, class uint32) (value uint64, end uint) {
+	if class >= fullClass {
 		return readWord(data, position)&(1<<32-1) | readWord(data, position+32)<<32, position + 64
 	}
-	shape := &numberShapes[length]
+	shape := &numberClasses[class]
 	return shape.highest | readWord(data, position)&shape.mask, position + uint(shape.count)
 }
 

@@ -24,7 +24,7 @@ const (
 const (
 	// Below minZstdSize, building and reading its tables takes longer than all other work on a record.
 	minZstdSize    = 1 << 10
-	zstdWindowSize = 256 << 10
+	zstdWindowSize = 128 << 10
 	// zstdPadding lets the decoder copy whole words.
 	zstdPadding = 64
 )

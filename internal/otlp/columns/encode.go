@@ -104,13 +104,13 @@ func (w *Writer) encodeRows() {
 			values.writeField(uint64(span.packedEnd-span.packedStart), 8)
 		}
 		row := values.writeNumber(encodeZigzag(span.startTime - previousStart))
-		row |= values.writeNumber(span.endTime-span.startTime) << lengthBits
+		row |= values.writeNumber(span.endTime-span.startTime) << classBits
 		traceCode, traceBits := encodeDistance(traceCount - span.TraceIndex)
 		spanCode, spanBits := encodeDistance(idCount - span.spanIndex)
 		idCount = max(idCount, span.spanIndex+1)
 		parentCode, parentBits := encodeDistance(idCount - span.parentIndex)
 		codes := traceCode | (spanCode|parentCode<<(spanBits%64))<<(traceBits%64)
-		rows.writeField(row|codes<<(2*lengthBits), 2*lengthBits+traceBits+spanBits+parentBits)
+		rows.writeField(row|codes<<(2*classBits), 2*classBits+traceBits+spanBits+parentBits)
 		traceCount, idCount = max(traceCount, span.TraceIndex+1), max(idCount, span.parentIndex+1)
 		previousStart = span.startTime
 	}

@@ -126,7 +126,7 @@ func (r *Reader) extendColumn(index int) []byte {
 }
 
 // decodeRows reports whether the rows are valid, and use their column and those of the IDs exactly. It leaves the
-// lengths of each span's numbers in its packedStart.
+// classes of each span's numbers in its packedStart.
 func (r *Reader) decodeRows() bool {
 	if len(r.Spans) > 0 && len(r.traceIDs) < wordSize {
 		return false
@@ -136,10 +136,10 @@ func (r *Reader) decodeRows() bool {
 	var traceCount, idCount, signs uint32
 	for index := range spans {
 		span, row := &spans[index], readWord(rows, position)
-		span.packedStart, row = uint32(row), row>>(2*lengthBits)
+		span.packedStart, row = uint32(row), row>>(2*classBits)
 		distance, count := decodeDistance(row)
 		span.TraceIndex, signs = traceCount-distance, signs|(traceCount-distance)|(maxDistance-distance)
-		traceCount, position, row = traceCount+(distance-1)>>31, position+count+2*lengthBits, row>>(count%64)
+		traceCount, position, row = traceCount+(distance-1)>>31, position+count+2*classBits, row>>(count%64)
 		distance, count = decodeDistance(row)
 		span.spanIndex, signs = idCount-distance, signs|(idCount-distance)|(maxDistance-distance)
 		idCount, position, row = idCount+(distance-1)>>31, position+count, row>>(count%64)
@@ -163,14 +163,14 @@ func (r *Reader) decodeValues() bool {
 		if int(span.EntryIndex) >= len(r.Entries) {
 			return false
 		}
-		lengths, size := span.packedStart, r.Entries[span.EntryIndex].packedSize
+		classes, size := span.packedStart, r.Entries[span.EntryIndex].packedSize
 		if position += indexBits; size == variableSize {
 			size, position = uint8(head>>indexBits), position+8
 		}
 		span.packedStart, span.packedEnd, packedSize = packedSize, packedSize+uint32(size), packedSize+uint32(size)
 		var difference, duration uint64
-		difference, position = readNumber(values, position, lengths%(1<<lengthBits))
-		duration, position = readNumber(values, position, lengths>>lengthBits%(1<<lengthBits))
+		difference, position = readNumber(values, position, classes%(1<<classBits))
+		duration, position = readNumber(values, position, classes>>classBits%(1<<classBits))
 		start += decodeZigzag(difference)
 		span.startTime, span.endTime = start, start+duration
 	}

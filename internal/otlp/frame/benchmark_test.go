@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
@@ -66,6 +68,22 @@ func generateLoad(b *testing.B, config loadgen.Config) *benchmarkLoad {
 	return load
 }
 
+// prefixNames gives each service its own span names, which the generator's services share.
+func (l *benchmarkLoad) prefixNames(b *testing.B) {
+	for index, request := range l.requests {
+		var traces tracepb.TracesData
+		require.NoError(b, proto.Unmarshal(request, &traces))
+		for _, resource := range traces.ResourceSpans {
+			for _, span := range resource.ScopeSpans[0].Spans {
+				span.Name = resource.Resource.Attributes[0].Value.GetStringValue() + span.Name
+			}
+		}
+		var err error
+		l.requests[index], err = proto.Marshal(&traces)
+		require.NoError(b, err)
+	}
+}
+
 // measurePerSpan processes each request once, so it includes what is still learned. process returns the bytes that were
 // sent, and what is logged.
 func (l *benchmarkLoad) measurePerSpan(b *testing.B, process func(index int) (sentSize int, logged otlp.Payload)) {
@@ -117,11 +135,9 @@ func (l *benchmarkLoad) measureFrames(b *testing.B) {
 		frames = append(frames, joinMessage(agent.session.BuildMessage(frame)))
 		requireSummarized(b, agent, frame)
 	}
-	input := Input{
-		Rules: l.node.rules, Batch: new(summary.Batch), Quota: l.node.NewQuota(), Allocator: otlp.PoolAllocator{},
-	}
+	input := Input{Rules: l.node.rules, Batch: new(summary.Batch), Allocator: otlp.PoolAllocator{}}
 	l.measurePerSpan(b, func(index int) (int, otlp.Payload) {
-		input.Frame = frames[index]
+		input.Frame, input.Quota = frames[index], l.agents[l.hosts[index]].quota
 		decoder, err := l.node.OpenFrame(input)
 		if err != nil {
 			b.Fatal(err)
@@ -150,6 +166,7 @@ func (l *benchmarkLoad) measureScan(b *testing.B) {
 	})
 }
 
+// measureAgent follows measureFrames, in which the node has confirmed the definitions.
 func (l *benchmarkLoad) measureAgent(b *testing.B) {
 	var batch summary.Batch
 	var request []byte
@@ -160,8 +177,7 @@ func (l *benchmarkLoad) measureAgent(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		message := agent.session.BuildMessage(result.Frame)
-		return len(message.Header) + len(message.Record), otlp.Payload{}
+		return len(agent.session.BuildMessage(result.Frame).Record), otlp.Payload{}
 	})
 }
 
@@ -177,6 +193,7 @@ func BenchmarkFrames(b *testing.B) {
 		{"generated-32", loadgen.Config{BatchSize: 32}},
 		{"target", loadgen.Config{Profile: loadgen.ProfileTarget, Hosts: 400, Services: 200}},
 		{"fleet", loadgen.Config{Profile: loadgen.ProfileTarget, Hosts: 400, Services: 20_000, Flows: 100_000}},
+		{"names", loadgen.Config{Profile: loadgen.ProfileTarget, Hosts: 400, Services: 1200, Flows: 100_000}},
 		{"captured-512", loadgen.Config{BatchSize: 512, Profile: loadgen.ProfileCapture, Captures: captures}},
 		{"captured-32", loadgen.Config{BatchSize: 32, Profile: loadgen.ProfileCapture, Captures: captures}},
 	} {
@@ -187,6 +204,9 @@ func BenchmarkFrames(b *testing.B) {
 				}
 			}
 			load := generateLoad(b, variant.config)
+			if variant.name == "names" {
+				load.prefixNames(b)
+			}
 			b.Run("node-frame", load.measureFrames)
 			b.Run("node-scan", load.measureScan)
 			b.Run("agent", load.measureAgent)
