@@ -152,7 +152,7 @@ func (c *ColumnScanner) locateEntry(id columns.EntryID) **derivedEntry {
 func (c *ColumnScanner) canOmitSpan(span *columns.Span) bool {
 	id, isComplete := int(c.decoder.GetID(span.Reference)), c.table.isComplete
 	return c.IsSelected != nil && id < len(isComplete) && isComplete[id] &&
-		!c.IsSelected((*model.TraceID)(c.decoder.GetTraceID(span)))
+		!c.IsSelected((*model.TraceID)(&c.decoder.TraceIDs[span.TraceIndex]))
 }
 
 func (c *ColumnScanner) useResource(resource *columns.Reference) error {

@@ -114,8 +114,8 @@ func (e *Extractor) VisitColumnTraces(
 	if err := decoder.DecodeRecord(record); err != nil {
 		return err
 	}
-	for column := decoder.GetTraceIDs(); len(column) >= traceIDSize; column = column[traceIDSize:] {
-		e.selections = append(e.selections, *e.traces.findSlot((*model.TraceID)(column)))
+	for index := range decoder.TraceIDs {
+		e.selections = append(e.selections, *e.traces.findSlot((*model.TraceID)(&decoder.TraceIDs[index])))
 	}
 	for index := range decoder.Groups {
 		if err := e.selectGroup(&decoder.Groups[index]); err != nil {

@@ -23,42 +23,44 @@ const (
 	maxValuesSize = idSize + 1 + 2*wordSize
 )
 
-// bitWriter writes fields, starting with the lowest bit of each byte. output needs wordSize bytes after the last one.
-type bitWriter struct {
-	output []byte
-	// pending has the count bits, fewer than 8, of output[size].
-	size, count uint
-	pending     uint64
+// bitCursor writes fields, starting with the lowest bit of each byte. It is passed by value, to stay in registers.
+type bitCursor struct {
+	position uint
+	// pending has the bits of the byte at position.
+	pending uint64
 }
 
-// writeField takes a value below 1<<count, and a count of at most maxFieldBits.
-func (w *bitWriter) writeField(value uint64, count uint) {
-	pending, total := w.pending|value<<(w.count%8), w.count+count
-	binary.LittleEndian.PutUint64(w.output[w.size:], pending)
-	w.size, w.count, w.pending = w.size+total/8, total%8, pending>>(total&56)
+// writeField takes a value below 1<<count, and a count of at most maxFieldBits. output needs wordSize bytes from c on.
+func (c bitCursor) writeField(output []byte, value uint64, count uint) bitCursor {
+	word := c.pending | value<<(c.position%8)
+	binary.LittleEndian.PutUint64(output[c.position/8:c.position/8+wordSize], word)
+	return bitCursor{c.position + count, word >> ((c.position%8 + count) & 56)}
 }
 
-// writeNumber writes the bits of value, and returns its class.
-func (w *bitWriter) writeNumber(value uint64) (class uint64) {
-	class = uint64(classesByLength[bits.Len64(value)])
+// writeNumber writes the bits of a number of class.
+func (c bitCursor) writeNumber(output []byte, number uint64, class uint8) bitCursor {
 	if class == fullClass {
-		w.writeField(value&(1<<32-1), 32)
-		w.writeField(value>>32, 32)
-		return class
+		return c.writeField(output, number&(1<<32-1), 32).writeField(output, number>>32, 32)
 	}
-	shape := &numberClasses[class]
-	w.writeField(value&shape.mask, uint(shape.count))
-	return class
+	return c.writeShortNumber(output, number, class)
 }
 
-func (w *bitWriter) getBytes() []byte { return w.output[:w.size+(w.count+7)/8] }
-
-// encodeDistance returns Elias's gamma code of distance plus one: N zeros, a one, and the N bits below the highest.
-func encodeDistance(distance uint32) (code uint64, count uint) {
-	value := uint64(distance) + 1
-	lowCount := uint(bits.Len64(value)-1) % 32
-	return (value<<1&^(2<<lowCount) | 1) << lowCount, 2*lowCount + 1
+// writeShortNumber is writeNumber below fullClass, and small enough to be inlined.
+func (c bitCursor) writeShortNumber(output []byte, number uint64, class uint8) bitCursor {
+	return c.writeField(output, number&numberClasses[class].mask, uint(numberClasses[class].count))
 }
+
+func (c bitCursor) getSize() uint { return (c.position + 7) / 8 }
+
+// distanceCodes has Elias's gamma code of each distance plus one: N zeros, a one, and the N bits below the highest. It
+// is constant.
+var distanceCodes = func() (codes [maxDistance + 2]struct{ code, count uint32 }) {
+	for distance := range uint32(maxDistance + 1) {
+		lowCount := uint32(bits.Len32(distance+1) - 1)
+		codes[distance].code, codes[distance].count = ((distance+1)<<1&^(2<<lowCount)|1)<<lowCount, 2*lowCount+1
+	}
+	return codes
+}()
 
 // decodeDistance returns the distance whose code starts word, and the bits of that code. The result exceeds maxDistance
 // for a longer code than that has.

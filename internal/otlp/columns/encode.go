@@ -70,7 +70,10 @@ func (w *Writer) encodeColumns(literalCompression Compression) [columnCount][]by
 	w.encodeRows()
 	w.packedBlock = appendBlock(w.packedBlock[:0], w.packed, S2)
 	w.literalBlock = appendBlock(w.literalBlock[:0], w.literals, literalCompression)
-	return [...][]byte{w.groupBuffer, w.rowBuffer, w.valueBuffer, w.traceIDs, w.spanIDs, w.packedBlock, w.literalBlock}
+	return [...][]byte{
+		w.groupBuffer, w.rowBuffer, w.valueBuffer, viewBytes(w.TraceIDs), viewBytes(w.spanIDs), w.packedBlock,
+		w.literalBlock,
+	}
 }
 
 func (w *Writer) encodeGroups() {
@@ -92,27 +95,34 @@ func (r *Record) getIndexBits() uint { return uint(bits.Len(uint(max(len(r.Entri
 func (w *Writer) encodeRows() {
 	w.rowBuffer = slices.Grow(w.rowBuffer[:0], len(w.Spans)*maxRowSize+wordSize)
 	w.valueBuffer = slices.Grow(w.valueBuffer[:0], len(w.Spans)*maxValuesSize+wordSize)
-	rows := bitWriter{output: w.rowBuffer[:cap(w.rowBuffer)]}
-	values := bitWriter{output: w.valueBuffer[:cap(w.valueBuffer)]}
-	indexBits := w.getIndexBits()
+	rows, values := w.rowBuffer[:cap(w.rowBuffer)], w.valueBuffer[:cap(w.valueBuffer)]
+	spans, indexBits := w.Spans, w.getIndexBits()
+	var rowCursor, valueCursor bitCursor
 	var traceCount, idCount uint32
 	var previousStart uint64
-	for index := range w.Spans {
-		span := &w.Spans[index]
-		values.writeField(uint64(span.EntryIndex), indexBits)
+	for index := range spans {
+		span := &spans[index]
+		valueCursor = valueCursor.writeField(values, uint64(span.EntryIndex), indexBits)
 		if w.Entries[span.EntryIndex].packedSize == variableSize {
-			values.writeField(uint64(span.packedEnd-span.packedStart), 8)
+			valueCursor = valueCursor.writeField(values, uint64(span.packedEnd-span.packedStart), 8)
 		}
-		row := values.writeNumber(encodeZigzag(span.startTime - previousStart))
-		row |= values.writeNumber(span.endTime-span.startTime) << classBits
-		traceCode, traceBits := encodeDistance(traceCount - span.TraceIndex)
-		spanCode, spanBits := encodeDistance(idCount - span.spanIndex)
-		idCount = max(idCount, span.spanIndex+1)
-		parentCode, parentBits := encodeDistance(idCount - span.parentIndex)
-		codes := traceCode | (spanCode|parentCode<<(spanBits%64))<<(traceBits%64)
-		rows.writeField(row|codes<<(2*classBits), 2*classBits+traceBits+spanBits+parentBits)
-		traceCount, idCount = max(traceCount, span.TraceIndex+1), max(idCount, span.parentIndex+1)
+		difference, duration := encodeZigzag(span.startTime-previousStart), span.endTime-span.startTime
+		startClass, durationClass := classesByLength[bits.Len64(difference)], classesByLength[bits.Len64(duration)]
+		if startClass != fullClass && durationClass != fullClass {
+			valueCursor = valueCursor.writeShortNumber(values, difference, startClass)
+			valueCursor = valueCursor.writeShortNumber(values, duration, durationClass)
+		} else {
+			valueCursor = valueCursor.writeNumber(values, difference, startClass).writeNumber(values, duration, durationClass)
+		}
+		classes := uint64(startClass) | uint64(durationClass)<<classBits
+		trace, own := distanceCodes[uint8(traceCount-span.TraceIndex)], distanceCodes[uint8(idCount-span.spanIndex)]
+		idCount = countIndex(idCount, span.spanIndex)
+		parent := distanceCodes[uint8(idCount-span.parentIndex)]
+		codes := uint64(trace.code) | (uint64(own.code)|uint64(parent.code)<<(own.count%64))<<(trace.count%64)
+		rowCursor = rowCursor.writeField(rows, classes|codes<<(2*classBits),
+			uint(2*classBits+trace.count+own.count+parent.count))
+		traceCount, idCount = countIndex(traceCount, span.TraceIndex), countIndex(idCount, span.parentIndex)
 		previousStart = span.startTime
 	}
-	w.rowBuffer, w.valueBuffer = rows.getBytes(), values.getBytes()
+	w.rowBuffer, w.valueBuffer = rows[:rowCursor.getSize()], values[:valueCursor.getSize()]
 }

@@ -59,7 +59,7 @@ func (r *Reader) DecodeBody(listing Listing, body []byte, maxRequestSize int) (e
 	if err != nil {
 		return err
 	}
-	r.traceIDs, r.spanIDs = r.columns[traceIDColumn], r.columns[spanIDColumn]
+	r.setIDs(r.columns[traceIDColumn], r.columns[spanIDColumn])
 	if err := r.decodeGroups(); err != nil {
 		return err
 	}
@@ -67,6 +67,10 @@ func (r *Reader) DecodeBody(listing Listing, body []byte, maxRequestSize int) (e
 		return errCorrupt
 	}
 	return nil
+}
+
+func (r *Reader) setIDs(traceIDs, spanIDs []byte) {
+	r.TraceIDs, r.spanIDs = viewIDs[[traceIDSize]byte](traceIDs), viewIDs[[spanIDSize]byte](spanIDs)
 }
 
 func splitColumns(data []byte) (columns [columnCount][]byte, err error) {
@@ -122,13 +126,13 @@ func (r *Reader) decodeGroups() error {
 
 // extendColumn returns the column for readWord. The trace IDs follow it, of which there is at least one.
 func (r *Reader) extendColumn(index int) []byte {
-	return r.columns[index][:len(r.columns[index])+min(wordSize, len(r.traceIDs))]
+	return r.columns[index][:len(r.columns[index])+min(wordSize, len(r.columns[traceIDColumn]))]
 }
 
 // decodeRows reports whether the rows are valid, and use their column and those of the IDs exactly. It leaves the
 // classes of each span's numbers in its packedStart.
 func (r *Reader) decodeRows() bool {
-	if len(r.Spans) > 0 && len(r.traceIDs) < wordSize {
+	if len(r.Spans) > 0 && len(r.TraceIDs) == 0 {
 		return false
 	}
 	rows, spans := r.extendColumn(rowColumn), r.Spans
@@ -148,7 +152,8 @@ func (r *Reader) decodeRows() bool {
 		idCount, position = idCount+(distance-1)>>31, position+count
 	}
 	return int32(signs) >= 0 && int(position+7)/8 == len(r.columns[rowColumn]) &&
-		int(traceCount)*traceIDSize == len(r.traceIDs) && int(idCount)*spanIDSize == len(r.spanIDs)
+		int(traceCount)*traceIDSize == len(r.columns[traceIDColumn]) &&
+		int(idCount)*spanIDSize == len(r.columns[spanIDColumn])
 }
 
 // decodeValues follows decodeRows, and reports whether the spans are valid and use the column exactly.

@@ -7,6 +7,7 @@ package columns
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 
 	"flowdedup/internal/otlp/template"
 )
@@ -50,8 +51,10 @@ type Record struct {
 	Groups  []Group
 	Spans   []Span
 
-	traceIDs, spanIDs []byte
-	packed, literals  []byte
+	// TraceIDs can repeat an ID.
+	TraceIDs         [][traceIDSize]byte
+	spanIDs          [][spanIDSize]byte
+	packed, literals []byte
 }
 
 // Entry is a template, a resource or a scope of one record.
@@ -80,7 +83,7 @@ type Group struct {
 // Span is the row of a span.
 type Span struct {
 	Reference
-	// TraceIndex is an index in Record.GetTraceIDs. spanIndex and parentIndex are indexes in Record.spanIDs.
+	// TraceIndex is an index in Record.TraceIDs. spanIndex and parentIndex are indexes in Record.spanIDs.
 	TraceIndex, spanIndex, parentIndex uint32
 	packedStart, packedEnd             uint32
 	startTime, endTime                 uint64
@@ -105,19 +108,11 @@ func emptyBuffer(buffer []byte) []byte {
 // GetID returns the ID of the entry that reference uses.
 func (r *Record) GetID(reference Reference) EntryID { return r.Entries[reference.EntryIndex].ID }
 
-// GetTraceIDs returns the trace ID column, which can repeat an ID.
-func (r *Record) GetTraceIDs() []byte { return r.traceIDs }
-
-// GetTraceID returns the trace ID of span.
-func (r *Record) GetTraceID(span *Span) *[traceIDSize]byte {
-	return (*[traceIDSize]byte)(r.traceIDs[span.TraceIndex*traceIDSize:])
-}
-
 // ReadFixedValues sets values, except for Packed, to those of span.
 func (r *Record) ReadFixedValues(span *Span, values *template.Values) {
-	values.TraceID, values.StartTime, values.EndTime = r.GetTraceID(span), span.startTime, span.endTime
-	values.SpanID = binary.BigEndian.Uint64(r.spanIDs[span.spanIndex*spanIDSize:])
-	values.ParentID = binary.BigEndian.Uint64(r.spanIDs[span.parentIndex*spanIDSize:])
+	values.TraceID, values.StartTime, values.EndTime = &r.TraceIDs[span.TraceIndex], span.startTime, span.endTime
+	values.SpanID = binary.BigEndian.Uint64(r.spanIDs[span.spanIndex][:])
+	values.ParentID = binary.BigEndian.Uint64(r.spanIDs[span.parentIndex][:])
 }
 
 // GetPacked returns template.Values.Packed of span. The record of a Reader needs Reader.ExpandValues first.
@@ -127,4 +122,22 @@ func (r *Record) GetPacked(span *Span) []byte { return r.packed[span.packedStart
 // Reader.ExpandValues first.
 func (r *Record) GetLiterals(reference Reference) []byte {
 	return r.literals[reference.literalStart:reference.literalEnd]
+}
+
+// id is an element of a column of IDs.
+type id interface {
+	[traceIDSize]byte | [spanIDSize]byte
+}
+
+// viewIDs returns the whole IDs in the memory of column.
+func viewIDs[ID id](column []byte) []ID {
+	if len(column) < len(*new(ID)) {
+		return nil
+	}
+	return unsafe.Slice((*ID)(unsafe.Pointer(unsafe.SliceData(column))), len(column)/len(*new(ID)))
+}
+
+// viewBytes is the inverse of viewIDs.
+func viewBytes[ID id](ids []ID) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*len(*new(ID)))
 }

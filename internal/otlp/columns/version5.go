@@ -38,8 +38,8 @@ func isVersion5(record []byte) bool {
 func (w *Writer) EncodeVersion5Record(output []byte, generation uint32) []byte {
 	encoder := version5Encoder{Record: &w.Record, columns: [columnCount][]byte{
 		groupColumn: w.groupBuffer[:0], rowColumn: w.rowBuffer[:0], version5TimeColumn: w.valueBuffer[:0],
-		version5TraceIDColumn: w.traceIDs, version5SpanIDColumn: w.spanIDs, packedColumn: w.packed,
-		literalColumn: w.packedBlock[:0],
+		version5TraceIDColumn: viewBytes(w.TraceIDs), version5SpanIDColumn: viewBytes(w.spanIDs),
+		packedColumn: w.packed, literalColumn: w.packedBlock[:0],
 	}}
 	for _, group := range w.Groups {
 		encoder.addGroup(group)
@@ -129,7 +129,7 @@ func (r *Reader) decodeVersion5(record []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	r.traceIDs, r.spanIDs = r.columns[version5TraceIDColumn], r.columns[version5SpanIDColumn]
+	r.setIDs(r.columns[version5TraceIDColumn], r.columns[version5SpanIDColumn])
 	r.packed = r.columns[packedColumn]
 	d := version5Decoder{
 		Record: &r.Record, groups: r.columns[groupColumn], rows: r.columns[rowColumn], times: r.columns[version5TimeColumn],
@@ -146,7 +146,7 @@ func (r *Reader) decodeVersion5(record []byte) (err error) {
 		}
 		d.isCorrupt = d.isCorrupt || group.Start == group.End
 	}
-	if d.isCorrupt || int(d.traceCount)*traceIDSize > len(r.traceIDs) || int(d.idCount)*spanIDSize > len(r.spanIDs) ||
+	if d.isCorrupt || int(d.traceCount) > len(r.TraceIDs) || int(d.idCount) > len(r.spanIDs) ||
 		int(d.packedSize) > len(r.packed) {
 		return errCorrupt
 	}

@@ -29,6 +29,9 @@ type Writer struct {
 	// entryPositions is indexed by ID. It has the index in Entries plus one, or zero.
 	entryPositions          []uint16
 	traceWindow, spanWindow idWindow
+	// The rings have the last IDs of the columns, by the low byte of their indexes.
+	traceRing [256][2]uint64
+	spanRing  [256]uint64
 	// The buffers hold the encoded columns.
 	groupBuffer, rowBuffer, valueBuffer, packedBlock, literalBlock []byte
 }
@@ -40,9 +43,9 @@ func (w *Writer) Reset() {
 	}
 	w.reset()
 	if w.Spans == nil {
-		w.traceIDs, w.spanIDs, w.groupBuffer, w.rowBuffer, w.valueBuffer = nil, nil, nil, nil, nil
+		w.TraceIDs, w.spanIDs, w.groupBuffer, w.rowBuffer, w.valueBuffer = nil, nil, nil, nil, nil
 	}
-	w.traceIDs, w.spanIDs = w.traceIDs[:0], w.spanIDs[:0]
+	w.TraceIDs, w.spanIDs = w.TraceIDs[:0], w.spanIDs[:0]
 	w.packed, w.literals = slices.Grow(emptyBuffer(w.packed), packedRoom), emptyBuffer(w.literals)
 	w.packedBlock, w.literalBlock = emptyBuffer(w.packedBlock), emptyBuffer(w.literalBlock)
 }
@@ -137,57 +140,57 @@ func (w *Writer) AddSpan(id EntryID, slotCount int, match *template.Match) {
 	span.packedStart, span.packedEnd = uint32(len(w.packed)), uint32(len(w.packed)+match.PackedSize)
 	w.literals, w.packed = w.literals[:span.literalEnd], w.packed[:span.packedEnd]
 	span.startTime, span.endTime = match.StartTime, match.EndTime
-	span.TraceIndex = w.addTraceID(&match.TraceID)
-	span.spanIndex = w.addSpanID(match.SpanID)
-	span.parentIndex = w.addSpanID(match.ParentID)
+	w.addIDs(span, match)
 	w.Groups[len(w.Groups)-1].End = uint32(count + 1)
 }
 
 // growColumns keeps the first pendingSize bytes of the packed buffer.
 func (w *Writer) growColumns(pendingSize int) {
 	w.Spans = slices.Grow(w.Spans, minSpanCapacity)
-	w.traceIDs = slices.Grow(w.traceIDs, cap(w.Spans)*traceIDSize-len(w.traceIDs))
-	w.spanIDs = slices.Grow(w.spanIDs, 2*cap(w.Spans)*spanIDSize-len(w.spanIDs))
+	w.TraceIDs = slices.Grow(w.TraceIDs, cap(w.Spans)-len(w.TraceIDs))
+	w.spanIDs = slices.Grow(w.spanIDs, 2*cap(w.Spans)-len(w.spanIDs))
 	w.packed = slices.Grow(w.packed[:len(w.packed)+pendingSize], 2*packedRoom)[:len(w.packed)]
 }
 
-// addTraceID returns the index of id in its column. It does not branch on whether id is new, which is unpredictable.
-func (w *Writer) addTraceID(id *[traceIDSize]byte) uint32 {
-	count, column := uint32(len(w.traceIDs)/traceIDSize), w.traceIDs[:len(w.traceIDs)+traceIDSize]
-	*(*[traceIDSize]byte)(column[len(w.traceIDs):]) = *id
-	low, high := binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
-	position, index := w.traceWindow.findCandidate(low+bits.ReverseBytes64(high), count)
-	other := (*[traceIDSize]byte)(column[index*traceIDSize:])
-	difference := (binary.LittleEndian.Uint64(other[:]) ^ low) | (binary.LittleEndian.Uint64(other[8:]) ^ high)
-	*position = selectIndex(index, count, difference)
-	w.traceIDs = column[:max(count, *position+1)*traceIDSize]
-	return *position
+// addIDs sets the indexes of span. It writes each ID after its column, which keeps it unless the window has it. So it
+// does not branch on whether an ID is new, which is unpredictable.
+func (w *Writer) addIDs(span *Span, match *template.Match) {
+	count := uint32(len(w.TraceIDs))
+	low, high := binary.LittleEndian.Uint64(match.TraceID[:]), binary.LittleEndian.Uint64(match.TraceID[8:])
+	position := w.traceWindow.findPosition(low + bits.ReverseBytes64(high))
+	index := resolveIndex(position, count, (w.traceRing[*position][0]^low)|(w.traceRing[*position][1]^high))
+	w.traceRing[uint8(count)][0], w.traceRing[uint8(count)][1], w.TraceIDs[:count+1][count] = low, high, match.TraceID
+	span.TraceIndex, w.TraceIDs = index, w.TraceIDs[:countIndex(count, index)]
+
+	count = uint32(len(w.spanIDs))
+	column := w.spanIDs[:count+2]
+	position = w.spanWindow.findPosition(match.SpanID)
+	index = resolveIndex(position, count, w.spanRing[*position]^match.SpanID)
+	binary.BigEndian.PutUint64(column[count][:], match.SpanID)
+	span.spanIndex, w.spanRing[uint8(count)], count = index, match.SpanID, countIndex(count, index)
+
+	position = w.spanWindow.findPosition(match.ParentID)
+	index = resolveIndex(position, count, w.spanRing[*position]^match.ParentID)
+	binary.BigEndian.PutUint64(column[count][:], match.ParentID)
+	span.parentIndex, w.spanRing[uint8(count)], w.spanIDs = index, match.ParentID, w.spanIDs[:countIndex(count, index)]
 }
 
-// addSpanID is addTraceID for a span ID or a parent ID.
-func (w *Writer) addSpanID(id uint64) uint32 {
-	count, column := uint32(len(w.spanIDs)/spanIDSize), w.spanIDs[:len(w.spanIDs)+spanIDSize]
-	binary.BigEndian.PutUint64(column[len(w.spanIDs):], id)
-	position, index := w.spanWindow.findCandidate(id, count)
-	*position = selectIndex(index, count, binary.BigEndian.Uint64(column[index*spanIDSize:])^id)
-	w.spanIDs = column[:max(count, *position+1)*spanIDSize]
-	return *position
+// idWindow has positions in a ring by the hash of their IDs. It needs no reset, because each hit is verified.
+type idWindow [1 << windowBits]uint8
+
+func (w *idWindow) findPosition(key uint64) *uint8 { return &w[key*goldenRatio>>(64-windowBits)] }
+
+// resolveIndex returns the index of an ID in a column of count others, which is count for a new one, and sets position
+// to it. difference is zero if the ring has the ID at position.
+func resolveIndex(position *uint8, count uint32, difference uint64) (index uint32) {
+	distance := uint32(uint8(count) - *position)
+	index = count - distance&uint32(maskIfZero(difference|uint64(((count-distance)|(maxDistance-distance))>>31)))
+	*position = uint8(index)
+	return index
 }
 
-// idWindow has indexes in a column by the hash of their IDs. It needs no reset, because each hit is verified.
-type idWindow [1 << windowBits]uint32
-
-// findCandidate returns the element for key, and its value if that is within maxDistance before count, or else count.
-func (w *idWindow) findCandidate(key uint64, count uint32) (position *uint32, index uint32) {
-	position = &w[key*goldenRatio>>(64-windowBits)]
-	distance := count - *position
-	return position, count - distance&uint32((int64(distance)-(maxDistance+1))>>63)
-}
-
-// selectIndex returns index if difference is zero, and otherwise count.
-func selectIndex(index, count uint32, difference uint64) uint32 {
-	return count - (count-index)&uint32(maskIfZero(difference))
-}
+// countIndex returns the number of IDs in a column of count after the use of the one at index, without a branch.
+func countIndex(count, index uint32) uint32 { return count + (count-index-1)>>31 }
 
 // maskIfZero returns all ones for zero, and otherwise zero.
 func maskIfZero(value uint64) uint64 {

@@ -102,8 +102,8 @@ func listTraceIDs(record []byte) (ids []model.TraceID) {
 	if reader.DecodeRecord(record) != nil {
 		return nil
 	}
-	for index := range reader.Spans {
-		ids = append(ids, *reader.GetTraceID(&reader.Spans[index]))
+	for _, span := range reader.Spans {
+		ids = append(ids, reader.TraceIDs[span.TraceIndex])
 	}
 	return ids
 }
