@@ -150,7 +150,7 @@ func (a *agent) openListeners() (grpcListener, httpListener net.Listener, err er
 func (a *agent) newReceiver(grpcListener, httpListener net.Listener) *ingest.Receiver {
 	start := time.Now()
 	return ingest.New(ingest.Config{
-		Forwarder: a, GRPCListener: grpcListener, HTTPListener: httpListener, WrapHandler: a.addRoutes,
+		Forwarder: a, GRPCListener: grpcListener, HTTPListener: httpListener, RouteHTTP: a.newRouter(),
 		ReadBatcher: host.NewReadBatcher(),
 		GetLoad:     func() admission.Load { return admission.Load{} },
 		// Admission needs only a time that never decreases.

@@ -10,23 +10,21 @@ import (
 	"flowdedup/internal/platform/security"
 )
 
-// addRoutes serves the metrics and the probes on the OTLP/HTTP port, so that an agent needs no third port.
-func (a *agent) addRoutes(export http.Handler) http.Handler {
-	// An http.ServeMux would redirect the paths with surplus slashes that export accepts.
+// newRouter serves the metrics and the probes on the OTLP/HTTP port, so that an agent needs no third port.
+func (a *agent) newRouter() func(*http.Request) http.Handler {
 	routes := map[string]http.Handler{
 		"/metrics": promhttp.HandlerFor(a.config.Metrics, promhttp.HandlerOpts{DisableCompression: true}),
 		"/healthz": probe.NewHandler(func(context.Context) error { return nil }),
 		"/readyz":  probe.NewHandler(func(context.Context) error { return a.pool.CheckReadiness() }),
 	}
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if route := routes[request.URL.Path]; route != nil && request.Method != http.MethodPost {
-			route.ServeHTTP(writer, request)
-		} else {
-			export.ServeHTTP(writer, request)
+	isLoopback := security.IsLoopback(a.config.OTLPHTTP)
+	return func(request *http.Request) http.Handler {
+		if refusal := security.RouteForeignHost(request); refusal != nil && isLoopback {
+			return refusal
 		}
-	})
-	if security.IsLoopback(a.config.OTLPHTTP) {
-		return security.RequireLocalHost(handler)
+		if request.Method == http.MethodPost {
+			return nil
+		}
+		return routes[request.URL.Path]
 	}
-	return handler
 }

@@ -1,130 +1,84 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
+	"math/rand/v2"
 	"mime"
 	"net"
 	"net/http"
+	"os"
 	"path"
 	"strconv"
-	"sync"
 	"time"
 
+	"golang.org/x/net/http2/hpack"
+
+	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
-	"flowdedup/internal/otlp"
-	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/ingest/httpserver"
 	"flowdedup/internal/platform/connlimit"
+	"flowdedup/internal/platform/security"
 )
 
 const (
 	tracesPath          = "/v1/traces"
 	protobufContentType = "application/x-protobuf"
 	jsonContentType     = "application/json"
-
-	// maxDiscardedSize bounds what is read of a failed request's body before its connection is closed.
-	maxDiscardedSize  = 4 * otlp.MaxRequestSize
-	discardBufferSize = 32 << 10
-
-	// maxSaveTime exceeds the time for a scan plus the timeout of the Appender.
-	maxSaveTime = 20 * time.Second
 )
 
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
-	var connections sync.WaitGroup
 	table := connlimit.NewTable(r.config.MaxConnections)
 	table.RecordExcess = r.recordExcessConnection
-	server := &http.Server{
-		Handler:     r.newHTTPHandler(),
-		ConnContext: r.attachConnection,
-		// This includes the wait for a connection's first request, and clients keep unused connections in their pools.
-		ReadHeaderTimeout: r.config.IdleTimeout,
-		// This bounds the TLS handshake. The handler replaces it for the body.
-		ReadTimeout:    r.config.HandshakeTimeout,
-		WriteTimeout:   2*r.config.TransferTimeout + maxSaveTime,
-		IdleTimeout:    r.config.IdleTimeout,
-		MaxHeaderBytes: 16 << 10,
-		ErrorLog:       slog.NewLogLogger(r.config.Logger.Handler(), slog.LevelWarn),
-		ConnState: func(socket net.Conn, state http.ConnState) {
-			switch table.TrackState(socket, state); state {
-			case http.StateNew:
-				connections.Add(1)
-			case http.StateClosed:
-				connections.Done()
-			}
+	err := httpserver.Serve(ctx, listener, httpserver.Config{
+		NewHandler: r.newHTTPHandler, Route: r.config.RouteHTTP, Connections: table, Logger: r.config.Logger,
+		HandshakeTimeout: r.config.HandshakeTimeout, TransferTimeout: r.config.TransferTimeout,
+		IdleTimeout: r.config.IdleTimeout,
+		GetShutdownTimeout: func() time.Duration {
+			return grpcserver.GetShutdownTimeout(ctx, r.config.ShutdownTimeout+shutdownResponseTimeout)
 		},
-	}
-	// Serve ends first, because it must not call ConnState during connections.Wait.
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	err := server.Serve(listener)
-	hasFailed := ctx.Err() == nil
-	timeout := grpcserver.GetShutdownTimeout(ctx, r.config.ShutdownTimeout+shutdownResponseTimeout)
-	shutdownContext, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	if server.Shutdown(shutdownContext) != nil {
-		_ = server.Close()
-	}
-	connections.Wait()
-	if hasFailed {
+	})
+	if err != nil {
 		return fmt.Errorf("serve OTLP/HTTP: %w", err)
 	}
 	return nil
 }
 
-func (r *Receiver) newHTTPHandler() http.Handler {
-	handler := http.Handler(http.HandlerFunc(r.handleExport))
-	if r.config.WrapHandler != nil {
-		handler = r.config.WrapHandler(handler)
-	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// This fails only on a closed connection.
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(r.config.TransferTimeout))
-		if time.Now().After(getConnection(request).expiresAt) {
-			writer.Header().Set("Connection", "close")
-		}
-		handler.ServeHTTP(writer, request)
-	})
+// httpHandler implements httpserver.Handler.
+type httpHandler struct {
+	receiver *Receiver
+	client   admission.Client
+	grant    security.Grant
+	// The response to the first request after expiresAt closes the connection.
+	expiresAt, connectedAt time.Time
+
+	// header and the fields after it describe request.
+	request                      *http.Request
+	header                       grpcserver.Header
+	isJSON                       bool
+	routeError, contentTypeError error
 }
 
-func (r *Receiver) handleExport(writer http.ResponseWriter, request *http.Request) {
+func (r *Receiver) newHTTPHandler(state *tls.ConnectionState, remoteAddress string) httpserver.Handler {
+	h := &httpHandler{receiver: r, connectedAt: time.Now()}
+	h.header = grpcserver.Header{TLS: state, RemoteAddress: remoteAddress, Grant: &h.grant}
+	// The age is random, so that clients that connected together do not reconnect together.
+	h.expiresAt = h.connectedAt.Add(r.config.MaxConnectionAge - rand.N(r.config.MaxConnectionAge)/2)
+	return h
+}
+
+func (h *httpHandler) setRequest(request *http.Request) {
+	h.request, h.routeError, h.contentTypeError = request, checkRoute(request), nil
+	h.header.Encoding, h.header.Authorization = request.Header.Get("Content-Encoding"), request.Header.Get("Authorization")
+	h.header.HasOnLimit = request.Header.Get("Flowdedup-On-Limit") != ""
 	contentType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
-	isJSON := contentType == jsonContentType
-	result, err := r.receiveHTTPRequest(request, contentType)
-	if err == nil {
-		for _, field := range result.appendHeaders(nil) {
-			writer.Header()[field.Name] = []string{field.Value}
-		}
-		writeResponse(writer, http.StatusOK, isJSON, result.encodeResponse(isJSON))
-		return
-	}
-	failure := r.recordFailure(err)
-	httpStatus := outcomeTable[failure.outcome].httpStatus
-	switch httpStatus {
-	case http.StatusServiceUnavailable:
-		writer.Header().Set("Retry-After", strconv.Itoa(int(RetryDelay.Seconds())))
-	case http.StatusMethodNotAllowed:
-		writer.Header().Set("Allow", http.MethodPost)
-	}
-	if failure.IsDenial() {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		if grpcserver.MayRenewCertificate(request.TLS, getConnection(request).connectedAt) {
-			writer.Header().Set("Connection", "close")
-		}
-	}
-	if isEviction(failure) {
-		writer.Header().Set("Connection", "close") // The interrupted read may have cancelled the connection's context.
-	}
-	// The response goes out at once, and the rest of the body is read afterwards: many clients read no response
-	// until they have written the whole request, and would otherwise see only a reset connection.
-	controller := http.NewResponseController(writer)
-	_ = controller.EnableFullDuplex()
-	writeResponse(writer, httpStatus, isJSON, encodeMessage(failure.GRPCStatus().Proto(), isJSON))
-	if controller.Flush() != nil || !discardBody(request.Body) {
-		panic(http.ErrAbortHandler) // makes net/http close the connection, whose next request cannot be located
+	h.isJSON = contentType == jsonContentType
+	if !h.isJSON && contentType != protobufContentType {
+		h.contentTypeError = &requestError{unsupported, fmt.Errorf(
+			"the Content-Type %.80q is not supported: use %s or %s", contentType, protobufContentType, jsonContentType)}
 	}
 }
 
@@ -140,84 +94,91 @@ func checkRoute(request *http.Request) error {
 	return nil
 }
 
-func (r *Receiver) receiveHTTPRequest(request *http.Request, contentType string) (Acknowledgement, error) {
-	if err := checkRoute(request); err != nil {
-		return Acknowledgement{}, err
+func (h *httpHandler) StartCall(request *http.Request, bodySize int64, caller httpserver.Caller) (httpserver.Call, error) {
+	if request != h.request {
+		h.setRequest(request)
 	}
-	caller, export := &httpCaller{request: request, decision: make(chan error, 1)}, new(export)
-	err := r.admitExport(export, &getConnection(request).client, grpcserver.Header{
-		Encoding: request.Header.Get("Content-Encoding"), Authorization: request.Header.Get("Authorization"),
-		HasOnLimit: request.Header.Get("Flowdedup-On-Limit") != "", RemoteAddress: request.RemoteAddr,
-		TLS: request.TLS, Grant: &getConnection(request).grant, Caller: caller,
-	})
+	call := &httpCall{handler: h, responder: caller, isJSONResponse: h.isJSON}
+	if h.routeError != nil {
+		return call, h.routeError
+	}
+	header := h.header
+	header.Caller = caller
+	if err := h.receiver.admitExport(&call.export, &h.client, header); err != nil {
+		return call, err
+	}
+	call.isAdmitted, call.isJSON = true, h.isJSON
+	if h.contentTypeError != nil {
+		return call, h.contentTypeError
+	}
+	return call, call.setDeclaredSize(bodySize)
+}
+
+// httpCall adapts an export to httpserver.Call, and implements resultWriter.
+type httpCall struct {
+	export
+	handler   *httpHandler
+	responder httpserver.Caller
+	// isAdmitted is true if admitExport has succeeded.
+	isAdmitted, isJSONResponse bool
+	response                   httpserver.Response
+	// headers has room for those of a node's acknowledgement.
+	headers [1]hpack.HeaderField
+}
+
+func (c *httpCall) IsWaiting() bool { return c.isWaiting }
+
+func (c *httpCall) Resume(refusal error) error { return c.resumeExport(refusal) }
+
+func (c *httpCall) AppendData(data []byte) error { return c.appendPayload(data) }
+
+func (c *httpCall) EndBody() { c.endTransfer(c) }
+
+func (c *httpCall) Fail(cause error) httpserver.Response {
+	switch {
+	case errors.Is(cause, io.ErrUnexpectedEOF):
+		cause = errAbandoned
+	case errors.Is(cause, os.ErrDeadlineExceeded):
+		cause = fmt.Errorf("cannot read the request body: %w", cause)
+	}
+	c.queueResult(Acknowledgement{}, cause)
+	return c.response
+}
+
+func (c *httpCall) queueResult(result Acknowledgement, err error) {
+	if c.isAdmitted {
+		c.releaseMemory()
+	}
+	c.response = httpserver.Response{ContentType: protobufContentType, ClosesConnection: time.Until(c.handler.expiresAt) < 0}
+	if c.isJSONResponse {
+		c.response.ContentType = jsonContentType
+	}
 	if err != nil {
-		return Acknowledgement{}, err
+		c.setFailure(c.handler.receiver.recordFailure(err))
+		return
 	}
-	defer export.releaseMemory()
-	if export.isJSON = contentType == jsonContentType; !export.isJSON && contentType != protobufContentType {
-		return Acknowledgement{}, &requestError{unsupported, fmt.Errorf(
-			"the Content-Type %.80q is not supported: use %s or %s", contentType, protobufContentType, jsonContentType)}
-	}
-	if err := export.setDeclaredSize(request.ContentLength); err != nil {
-		return Acknowledgement{}, err
-	}
-	if export.isWaiting {
-		if err := export.resumeExport(<-caller.decision); err != nil {
-			return Acknowledgement{}, err
-		}
-	}
-	if err := export.readPayload(request.Body); err != nil {
-		return Acknowledgement{}, err
-	}
-	caller.hasResult = make(chan struct{})
-	export.endTransfer(caller)
-	<-caller.hasResult
-	return caller.result, caller.err
+	c.response.Status, c.response.Headers = http.StatusOK, result.appendHeaders(c.headers[:0])
+	c.response.Body = result.encodeResponse(c.isJSONResponse)
 }
 
-func (e *export) readPayload(body io.Reader) error {
-	var probe [1]byte
-	for {
-		var count int
-		var readError error
-		if size := len(e.payload); size < cap(e.payload) {
-			count, readError = body.Read(e.payload[size:cap(e.payload)])
-			e.payload = e.payload[:size+count]
-			e.memory.recordProgress()
-		} else {
-			// The buffer grows only if there is another byte.
-			count, readError = body.Read(probe[:])
-			if err := e.appendPayload(probe[:count]); err != nil {
-				return err
-			}
-		}
-		switch {
-		case errors.Is(readError, io.EOF):
-			return nil
-		case errors.Is(readError, io.ErrUnexpectedEOF):
-			return errAbandoned
-		case readError != nil:
-			return cmp.Or(e.memory.getEvictionError(), fmt.Errorf("cannot read the request body: %w", readError))
-		}
+func (c *httpCall) setFailure(failure *requestError) {
+	response := &c.response
+	response.Status = outcomeTable[failure.outcome].httpStatus
+	response.Body = encodeMessage(failure.GRPCStatus().Proto(), c.isJSONResponse)
+	addHeader := func(name, value string) {
+		response.Headers = append(response.Headers, hpack.HeaderField{Name: name, Value: value})
+	}
+	switch response.Status {
+	case http.StatusServiceUnavailable:
+		addHeader("Retry-After", strconv.Itoa(int(RetryDelay.Seconds())))
+	case http.StatusMethodNotAllowed:
+		addHeader("Allow", http.MethodPost)
+	}
+	if failure.IsDenial() {
+		addHeader("WWW-Authenticate", "Bearer")
+		mayRenew := grpcserver.MayRenewCertificate(c.handler.header.TLS, c.handler.connectedAt)
+		response.ClosesConnection = response.ClosesConnection || mayRenew
 	}
 }
 
-// discardBody reports whether it read body to its end.
-func discardBody(body io.Reader) bool {
-	buffer := bufferpool.Get(discardBufferSize)
-	defer bufferpool.Put(buffer)
-	// The struct hides the ReadFrom method of io.Discard, which has a smaller buffer.
-	size, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.LimitReader(body, maxDiscardedSize), buffer)
-	return err == nil && size < maxDiscardedSize
-}
-
-func writeResponse(writer http.ResponseWriter, httpStatus int, isJSON bool, body []byte) {
-	contentType := protobufContentType
-	if isJSON {
-		contentType = jsonContentType
-	}
-	writer.Header().Set("Content-Type", contentType)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	writer.WriteHeader(httpStatus)
-	_, _ = writer.Write(body)
-}
+func (c *httpCall) sendResult() { c.responder.SendResponse(c.response) }

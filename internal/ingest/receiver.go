@@ -79,8 +79,8 @@ type Config struct {
 	// Authorize checks a request's Authorization header and TLS state, which is nil without TLS. An error is sent
 	// as UNAUTHENTICATED or 401, or as PERMISSION_DENIED or 403 if it has that gRPC status. It must not block.
 	Authorize func(authorization string, state *tls.ConnectionState, grant *security.Grant) error
-	// WrapHandler, unless nil, adds middleware to OTLP/HTTP.
-	WrapHandler func(http.Handler) http.Handler
+	// RouteHTTP, unless nil, is httpserver.Config.Route.
+	RouteHTTP func(*http.Request) http.Handler
 	// GetLoad describes the Appender and the cluster. The Receiver adds its own memory and span count. The text of a
 	// refusal is sent as UNAVAILABLE or 503. It must be cheap and must not block.
 	GetLoad func() admission.Load

@@ -493,9 +493,10 @@ func TestInvalidRequestDuringAShortWaitIsNoOverload(t *testing.T) {
 		GetLoad: func() admission.Load { return admission.Load{IsMemoryFull: true} },
 		GetTime: func() model.Time { return 1_000_000 },
 	})
-	request := httptest.NewRequestWithContext(
-		context.WithValue(t.Context(), httpConnectionKey{}, new(httpConnection)), http.MethodPost, "/v1/traces", nil)
-	_, err := receiver.receiveHTTPRequest(request, "text/plain")
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/traces", nil)
+	request.Header.Set("Content-Type", "text/plain")
+	call, err := receiver.newHTTPHandler(nil, "").StartCall(request, 0, nil)
+	require.Equal(t, http.StatusUnsupportedMediaType, call.Fail(err).Status)
 	require.ErrorContains(t, err, "Content-Type")
 	require.False(t, receiver.IsOverloaded())
 }

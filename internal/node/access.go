@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -40,9 +41,15 @@ func (n *Node) authorizeIngest(authorization string, state *tls.ConnectionState,
 	return n.Guard.Authorize(credential.Ingest, authorization, state, grant)
 }
 
-func (n *Node) restrictHost(handler http.Handler) http.Handler {
+func (n *Node) routeForeignHost(request *http.Request) http.Handler {
 	if n.Guard != nil || n.IsInsecure {
-		return handler
+		return nil
 	}
-	return security.RequireLocalHost(handler)
+	return security.RouteForeignHost(request)
+}
+
+func (n *Node) restrictHost(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		cmp.Or(n.routeForeignHost(request), handler).ServeHTTP(writer, request)
+	})
 }

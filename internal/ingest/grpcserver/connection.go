@@ -85,15 +85,11 @@ func serveConnection(ctx context.Context, socket net.Conn, config *Config, statu
 		sendWindow: defaultWindowSize, initialStreamWindow: defaultWindowSize,
 		fields: fieldDecoder{maxTableSize: headerTableSize},
 	}
-	if encrypted, isEncrypted := socket.(*tls.Conn); isEncrypted {
-		handshakeContext, cancel := context.WithTimeout(ctx, config.HandshakeTimeout)
-		err := encrypted.HandshakeContext(handshakeContext)
-		cancel()
-		if err != nil {
-			_ = encrypted.NetConn().Close()
-			return
-		}
-		c.tls = new(encrypted.ConnectionState())
+	var err error
+	c.tls, err = host.RunHandshake(ctx, socket, config.HandshakeTimeout)
+	if err != nil {
+		_ = host.GetSocket(socket).Close()
+		return
 	}
 	c.socket, c.handler = host.NewEventConn(socket, config.TransferTimeout), config.NewHandler()
 	c.sendPreface()
@@ -123,19 +119,19 @@ func (c *connection) sendPreface() {
 }
 
 // HandleInput implements host.InputHandler.
-func (c *connection) HandleInput(data []byte) error {
+func (c *connection) HandleInput(data []byte) (isIncomplete bool, err error) {
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
 	if c.isClosed {
-		return net.ErrClosed
+		return false, net.ErrClosed
 	}
 	hadSettings := c.hasSettings
-	err := c.readFrames(data)
+	err = c.readFrames(data)
 	if c.hasSettings != hadSettings {
 		c.transferTimer.Reset(0) // HandshakeTimeout may be longer than TransferTimeout.
 	}
 	c.scheduleTimeout()
-	return err
+	return c.input.state == inData || len(c.streams) > 0 && c.streams[len(c.streams)-1].isReceiving(), err
 }
 
 func (c *connection) flushAndUnlock() {

@@ -16,13 +16,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
 
 	"flowdedup/internal/platform/connlimit"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/security"
 )
 
@@ -147,29 +145,10 @@ func GetShutdownTimeout(ctx context.Context, timeout time.Duration) time.Duratio
 // Serve accepts connections until ctx ends or listener is closed. It then sends GOAWAY, and returns when all
 // connections are closed and all calls have ended. A TLS listener must offer "h2" through ALPN.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	connections.Go(func() {
-		<-ctx.Done()
-		_ = listener.Close()
-	})
 	table := connlimit.NewTable(config.MaxConnections)
 	table.RecordExcess = config.RecordExcess
 	statuses := &statusEncoder{acceptEncoding: config.AcceptEncoding}
-	for {
-		socket, err := host.AcceptConnection(ctx, listener, func(error) {})
-		switch {
-		case err != nil && ctx.Err() != nil:
-			return nil
-		case err != nil:
-			return err
-		case table.AddConnection(socket):
-			connections.Go(func() {
-				defer table.RemoveConnection(socket)
-				serveConnection(ctx, socket, &config, statuses)
-			})
-		}
-	}
+	return table.ServeListener(ctx, listener, func(ctx context.Context, socket net.Conn) {
+		serveConnection(ctx, socket, &config, statuses)
+	})
 }

@@ -3,11 +3,13 @@ package connlimit
 
 import (
 	"container/list"
-	"crypto/tls"
+	"context"
 	"net"
 	"net/http"
 	"sync"
 	"syscall"
+
+	"flowdedup/internal/platform/host"
 )
 
 // FitToDescriptors returns maxCount, or 1/divisor of the process's limit on file descriptors if that is less.
@@ -38,6 +40,33 @@ func NewTable(maxCount int) *Table {
 	return &Table{maxCount: maxCount, clients: map[string]*list.List{}, elements: map[net.Conn]*list.Element{}}
 }
 
+// ServeListener calls serve on a new goroutine for each connection that stays open, until ctx ends or listener is
+// closed. It then ends the context of those calls, and waits for them.
+func (t *Table) ServeListener(ctx context.Context, listener net.Listener, serve func(context.Context, net.Conn)) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	for {
+		socket, err := host.AcceptConnection(ctx, listener, func(error) {})
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return nil
+		case err != nil:
+			return err
+		case t.AddConnection(socket):
+			connections.Go(func() {
+				defer t.RemoveConnection(socket)
+				serve(ctx, socket)
+			})
+		}
+	}
+}
+
 // AddConnection reports whether socket stays open. If the table is full, it closes the newest connection of the
 // address that has the most, which can be socket.
 func (t *Table) AddConnection(socket net.Conn) bool {
@@ -45,10 +74,8 @@ func (t *Table) AddConnection(socket net.Conn) bool {
 	if excess != nil && t.RecordExcess != nil {
 		t.RecordExcess()
 	}
-	if encrypted, isEncrypted := excess.(*tls.Conn); isEncrypted {
-		_ = encrypted.NetConn().Close() // The write of a close_notify alert could block.
-	} else if excess != nil {
-		_ = excess.Close()
+	if excess != nil {
+		_ = host.GetSocket(excess).Close() // The write of a TLS close_notify alert could block.
 	}
 	return excess != socket
 }

@@ -10,24 +10,26 @@ import (
 )
 
 // A connection that delivers backlogSize bytes at once may have been limited by its socket buffer or flow-control
-// window. The batch then polls again after backlogDelay.
+// window. So may one whose request is incomplete after partialBacklogSize, which is below a new socket's window. The
+// batch then polls again after backlogDelay.
 const (
-	backlogSize  = 256 << 10
-	backlogDelay = 2 * time.Millisecond
+	backlogSize        = 256 << 10
+	partialBacklogSize = 48 << 10
+	backlogDelay       = 2 * time.Millisecond
 )
 
-// ReadBatcher wakes the readers of many connections together, once per interval, instead of once per TCP segment.
+// ReadBatcher reads many connections together, once per interval, instead of once per TCP segment.
 // Meanwhile input waits in the socket buffers, and the process's threads sleep (journal/read-batching.md).
 //
 // It defers only the operating system's sockets on Linux. Other connections are read as their data arrives.
 type ReadBatcher struct {
 	poller *poller
-	// taskCount counts the woken readers that do not wait again yet, and the open calls of BeginTask.
+	// taskCount counts the connections whose input the workers have yet to read, and the open calls of BeginTask.
 	taskCount                           atomic.Int64
 	tasksEnded, batchEnded, intervalSet notify.Signal
 
 	interval atomic.Int64
-	// hasBacklog is true if a connection has delivered backlogSize bytes since it was woken.
+	// hasBacklog is true if a connection may have more input than its socket has held.
 	hasBacklog  atomic.Bool
 	lastArrival atomic.Pointer[time.Time]
 }

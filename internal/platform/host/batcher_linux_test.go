@@ -69,7 +69,6 @@ func TestDeferredInputWakesItsReaderOnceDeferringEnds(t *testing.T) {
 			require.Never(t, func() bool { return len(attempts) > 0 }, 50*time.Millisecond, 10*time.Millisecond)
 			wakeReaders(batcher)
 			<-attempts
-			<-batcher.tasksEnded
 		})
 	}
 }
@@ -91,20 +90,19 @@ func TestEachEndOfDeferringWakesTheReader(t *testing.T) {
 }
 
 func TestBatchPollsAgainAfterALargeRead(t *testing.T) {
-	batcher := NewReadBatcher()
-	t.Cleanup(batcher.poller.close)
-	client, server := openPipe(t, batcher)
-	_, err := client.Write([]byte("xy"))
-	require.NoError(t, err)
-	_, err = server.Read(make([]byte, 1))
-	require.NoError(t, err)
-	require.False(t, batcher.hasBacklog.Load())
-	server.(*polledConn).socket.taskReadSize.Store(backlogSize - 1)
-	_, err = server.Read(make([]byte, 1))
-	require.NoError(t, err)
-	require.True(t, batcher.hasBacklog.Load())
-	require.True(t, batcher.runBatch(nil))
-	require.False(t, batcher.hasBacklog.Load())
+	for result, isBacklog := range map[readResult]bool{
+		{size: backlogSize - 1}: false, {size: backlogSize}: true,
+		{size: partialBacklogSize - 1, isIncomplete: true}: false, {size: partialBacklogSize, isIncomplete: true}: true,
+	} {
+		batcher := NewReadBatcher()
+		t.Cleanup(batcher.poller.close)
+		_, server := openPipe(t, batcher)
+		batcher.BeginTask()
+		server.(*polledConn).socket.endRead(result)
+		require.Equal(t, isBacklog, batcher.hasBacklog.Load())
+		require.True(t, batcher.runBatch(nil))
+		require.False(t, batcher.hasBacklog.Load())
+	}
 }
 
 func TestExtendedDeadlineStillExpires(t *testing.T) {

@@ -1,24 +1,30 @@
 package host
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/notify"
 )
 
 const (
 	// idleReadSize is the buffer of a goroutine that waits for input.
 	idleReadSize = 1 << 10
-	maxReadSize  = 128 << 10
+	// MaxReadSize is the default of EventConn.SetReadLimit.
+	MaxReadSize = 128 << 10
 )
 
 // InputHandler consumes the input of one EventConn.
 type InputHandler interface {
 	// HandleInput must neither block nor keep data. Its calls never overlap. An error ends EventConn.ServeInput.
-	HandleInput(data []byte) error
+	// isIncomplete is true if data ends within a request.
+	HandleInput(data []byte) (isIncomplete bool, err error)
 }
 
 // EventConn is a connection for which no goroutine has to wait, so that one can read or write many in a loop.
@@ -28,11 +34,37 @@ type EventConn struct {
 	// socket is conn without its TLS.
 	conn, socket net.Conn
 	queue        writeQueue
+	readLimit    atomic.Int32
+	// polled is nil unless socket belongs to a ReadBatcher.
+	polled  polledReader
+	resumed notify.Signal
+}
+
+// polledReader is a socket that the workers of a ReadBatcher can read.
+type polledReader interface {
+	serveInput(*EventConn, InputHandler) error
+	resumeInput()
+}
+
+// RunHandshake returns the state after the TLS handshake of conn, or nil without TLS.
+func RunHandshake(ctx context.Context, conn net.Conn, timeout time.Duration) (*tls.ConnectionState, error) {
+	encrypted, isEncrypted := conn.(*tls.Conn)
+	if !isEncrypted {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := encrypted.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	return new(encrypted.ConnectionState()), nil
 }
 
 // NewEventConn takes conn over, after its TLS handshake. It closes conn if a write takes longer than writeTimeout.
 func NewEventConn(conn net.Conn, writeTimeout time.Duration) *EventConn {
-	c := &EventConn{output: conn, conn: conn, socket: getSocket(conn)}
+	c := &EventConn{output: conn, conn: conn, socket: GetSocket(conn), resumed: notify.NewSignal()}
+	c.polled, _ = c.socket.(polledReader)
+	c.readLimit.Store(MaxReadSize)
 	c.queue.socket, c.queue.timeout = c.socket, writeTimeout
 	if socket, canQueue := c.socket.(interface{ attachQueue(*writeQueue) }); canQueue {
 		socket.attachQueue(&c.queue)
@@ -42,8 +74,8 @@ func NewEventConn(conn net.Conn, writeTimeout time.Duration) *EventConn {
 	return c
 }
 
-// getSocket returns the connection that carries conn's TLS, or conn.
-func getSocket(conn net.Conn) net.Conn {
+// GetSocket returns the connection that carries conn's TLS, or conn.
+func GetSocket(conn net.Conn) net.Conn {
 	if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
 		return encrypted.NetConn()
 	}
@@ -61,22 +93,41 @@ func (c *EventConn) Send(data []byte) {
 func (c *EventConn) WaitForOutput() { c.queue.waitUntilEmpty() }
 
 // Close does not block. It discards the queued output, and omits the TLS close_notify alert.
-func (c *EventConn) Close() { _ = c.socket.Close() }
+func (c *EventConn) Close() {
+	_ = c.socket.Close()
+	c.SetReadLimit(MaxReadSize) // The next read fails, which ends ServeInput.
+}
+
+// CloseAfterOutput waits for the output, and sends the TLS close_notify alert.
+func (c *EventConn) CloseAfterOutput() {
+	c.WaitForOutput()
+	_ = c.conn.Close()
+	c.Close()
+}
+
+// SetReadLimit bounds the size of the next reads. Zero leaves the input in the socket, apart from what is already read.
+func (c *EventConn) SetReadLimit(size int32) {
+	switch wasPaused := c.readLimit.Swap(size) == 0; {
+	case !wasPaused || size == 0:
+	case c.polled != nil:
+		c.polled.resumeInput()
+	default:
+		c.resumed.NotifyOne()
+	}
+}
 
 // ServeInput passes the input to handler, until a read or handler fails. For a connection of a ReadBatcher, the calls
 // come from the batcher's workers.
 func (c *EventConn) ServeInput(handler InputHandler) error {
-	if socket, isPolled := c.socket.(interface {
-		serveInput(net.Conn, InputHandler) error
-	}); isPolled {
-		return socket.serveInput(c.conn, handler)
+	if c.polled != nil {
+		return c.polled.serveInput(c, handler)
 	}
 	idleBuffer := make([]byte, idleReadSize)
 	for {
-		isFull, err := passInput(c.conn, idleBuffer, handler)
+		isFull, err := c.passInput(idleBuffer, handler)
 		for isFull && err == nil {
-			buffer := bufferpool.Get(maxReadSize)
-			isFull, err = passInput(c.conn, buffer, handler)
+			buffer := bufferpool.Get(MaxReadSize)
+			isFull, err = c.passInput(buffer, handler)
 			bufferpool.Put(buffer)
 		}
 		if err != nil {
@@ -85,14 +136,16 @@ func (c *EventConn) ServeInput(handler InputHandler) error {
 	}
 }
 
-// passInput reads once, and reports whether that has filled buffer.
-func passInput(reader io.Reader, buffer []byte, handler InputHandler) (isFull bool, err error) {
-	count, readError := reader.Read(buffer)
+// passInput reads once, and reports whether more input is likely.
+func (c *EventConn) passInput(buffer []byte, handler InputHandler) (isFull bool, err error) {
+	limit := c.readLimit.Load()
+	for ; limit == 0; limit = c.readLimit.Load() {
+		<-c.resumed
+	}
+	buffer = buffer[:min(len(buffer), int(limit))]
+	count, readError := c.conn.Read(buffer)
 	if count > 0 {
-		err = handler.HandleInput(buffer[:count])
+		_, err = handler.HandleInput(buffer[:count])
 	}
-	if err == nil {
-		err = readError
-	}
-	return count == len(buffer), err
+	return count == len(buffer), cmp.Or(err, readError)
 }

@@ -17,7 +17,7 @@ import (
 
 type inputFunction func([]byte) error
 
-func (f inputFunction) HandleInput(data []byte) error { return f(data) }
+func (f inputFunction) HandleInput(data []byte) (isIncomplete bool, err error) { return true, f(data) }
 
 // runWithEventConns calls check for a connection of a batcher and for a dialled one, with and without TLS.
 func runWithEventConns(t *testing.T, writeTimeout time.Duration, check func(*testing.T, *EventConn, net.Conn)) {
@@ -44,7 +44,7 @@ func runWithEventConns(t *testing.T, writeTimeout time.Duration, check func(*tes
 				tested, peer = server, client
 			}
 			check(t, NewEventConn(tested, writeTimeout), peer)
-			require.NoError(t, getSocket(peer).Close())
+			require.NoError(t, GetSocket(peer).Close())
 			require.Eventually(t, func() bool { return batcher.taskCount.Load() == 0 }, time.Minute, time.Millisecond)
 		})
 	}
@@ -62,7 +62,7 @@ func TestEventConnPassesAllInputBeforeItsEnd(t *testing.T) {
 			expected := generateBytes(size)
 			go func() {
 				_, _ = peer.Write(expected)
-				_ = getSocket(peer).(socket).CloseWrite()
+				_ = GetSocket(peer).(socket).CloseWrite()
 			}()
 			var received []byte
 			require.ErrorIs(t, conn.ServeInput(inputFunction(func(data []byte) error {

@@ -15,6 +15,6 @@ type MonitoredConn interface {
 
 // GetMonitoredConn returns the MonitoredConn that carries conn, or nil if the system provides none.
 func GetMonitoredConn(conn net.Conn) MonitoredConn {
-	monitored, _ := getSocket(conn).(MonitoredConn)
+	monitored, _ := GetSocket(conn).(MonitoredConn)
 	return monitored
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,9 +12,11 @@ import (
 func (c *tcpConn) IsClosedByPeer() bool {
 	var isClosed bool
 	err := c.waiter.Control(func(descriptor uintptr) {
-		events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
-		count, _ := unix.Poll(events, 0) // With a ready descriptor, the call is not interrupted.
-		isClosed = count > 0
+		event, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}, unix.Timespec{}
+		// With a ready descriptor, the call is not interrupted.
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL,
+			uintptr(unsafe.Pointer(&event)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		isClosed = event.Revents != 0
 	})
 	return isClosed || err != nil
 }

@@ -1,8 +1,8 @@
 package host
 
 import (
+	"cmp"
 	"errors"
-	"net"
 	"os"
 
 	"flowdedup/internal/platform/bufferpool"
@@ -16,18 +16,16 @@ type polledConn struct {
 	tcpConn
 	socket polledSocket
 
+	owner   *EventConn
 	handler InputHandler
-	// decrypter is the TLS connection above this one, or nil. Its calls of Read get ciphertext.
-	decrypter  net.Conn
+	// ciphertext is what Read returns to the TLS connection above this one.
 	ciphertext []byte
 	result     chan error
 }
 
 func (c *polledConn) Read(buffer []byte) (int, error) {
 	if c.handler == nil {
-		count, err := c.tcpConn.Read(buffer)
-		c.socket.countRead(count)
-		return count, err
+		return c.tcpConn.Read(buffer)
 	}
 	if len(c.ciphertext) == 0 {
 		return 0, os.ErrDeadlineExceeded // crypto/tls resumes a record after a timeout.
@@ -37,45 +35,49 @@ func (c *polledConn) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// serveInput implements EventConn.ServeInput. top is c, or a TLS connection above it.
-func (c *polledConn) serveInput(top net.Conn, handler InputHandler) error {
-	c.handler, c.result = handler, make(chan error, 1)
-	if top != net.Conn(c) {
-		c.decrypter = top
-	}
+func (c *polledConn) serveInput(owner *EventConn, handler InputHandler) error {
+	c.owner, c.handler, c.result = owner, handler, make(chan error, 1)
 	c.socket.startServing(c)
 	return <-c.result
 }
 
+func (c *polledConn) resumeInput() {
+	c.socket.mutex.Lock()
+	defer c.socket.mutex.Unlock()
+	c.socket.queueRead()
+}
+
 // readInput is the task of a worker. It makes one system call, so that the connections take turns.
 func (c *polledConn) readInput() {
-	buffer := bufferpool.Get(maxReadSize)
+	buffer := bufferpool.Get(MaxReadSize)
 	defer bufferpool.Put(buffer)
 	input, plaintext := buffer[maxRecordSize:], buffer[:maxRecordSize]
+	input = input[:min(len(input), int(c.owner.readLimit.Load()))]
 	count, readError := c.tryRead(input)
-	c.socket.countRead(count)
-	err := c.passPlaintext(input[:count], plaintext)
-	if err == nil {
-		err = readError
-	}
+	isIncomplete, err := c.passPlaintext(input[:count], plaintext)
+	err = cmp.Or(err, readError)
 	if err != nil {
 		c.result <- err
 	}
-	c.socket.endRead(count, count == len(input), err != nil)
+	c.socket.endRead(readResult{count, count > 0 && count == len(input), isIncomplete, err != nil})
 }
 
 // passPlaintext also passes the records that the TLS handshake has read ahead.
-func (c *polledConn) passPlaintext(input, buffer []byte) (err error) {
-	if c.decrypter == nil {
+func (c *polledConn) passPlaintext(input, buffer []byte) (isIncomplete bool, err error) {
+	if c.owner.conn == c.owner.socket {
 		return c.handler.HandleInput(input)
 	}
 	c.ciphertext = input
 	for err == nil {
-		_, err = passInput(c.decrypter, buffer, c.handler)
+		count, readError := c.owner.conn.Read(buffer)
+		if count > 0 {
+			isIncomplete, err = c.handler.HandleInput(buffer[:count])
+		}
+		err = cmp.Or(err, readError)
 	}
 	c.ciphertext = nil
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return nil
+		return isIncomplete, nil
 	}
-	return err
+	return false, err
 }

@@ -4,7 +4,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -15,17 +14,16 @@ import (
 type polledSocket struct {
 	poller     *poller
 	descriptor int
-	// taskReadSize counts the bytes read since an event last woke the reader.
-	taskReadSize atomic.Int64
 
 	// mutex is held during system calls, so that no event is missed and no closed descriptor is used.
 	mutex            sync.Mutex
 	changed          sync.Cond
 	reading, writing direction
-	// isTask is true from the event that wakes the reader until a goroutine waits again, or a worker has read all input.
+	// served, unless nil, is read by the workers. isTask gives one of them exclusive use of it, from an event until all
+	// input is read. taskReadSize counts that input.
+	served           *polledConn
 	isTask, isClosed bool
-	// served, unless nil, is read by the workers. isTask then gives one of them exclusive use of it.
-	served *polledConn
+	taskReadSize     int
 	// hasNewEvent is true after an event during a task. hasHungUp is true once the peer's FIN or RST has arrived.
 	hasNewEvent, hasHungUp bool
 	// timer fires at timerExpiry, unless that is zero. It is not moved for a later deadline, which is the usual kind.
@@ -73,7 +71,6 @@ func (s *polledSocket) repeatUntilDone(direction *direction, tryTransfer func(ui
 			return nil
 		}
 		s.scheduleWakeup(direction.deadline)
-		s.endBlockingTask()
 		direction.isWaiting = true
 		s.changed.Wait()
 		direction.isWaiting = false
@@ -83,9 +80,6 @@ func (s *polledSocket) repeatUntilDone(direction *direction, tryTransfer func(ui
 func (s *polledSocket) reportReadiness(events uint32) {
 	s.mutex.Lock()
 	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-	if s.reading.isWaiting && !s.isTask && !s.isClosed {
-		s.beginTask()
-	}
 	s.queueRead()
 	s.mutex.Unlock()
 	s.changed.Broadcast()
@@ -95,7 +89,6 @@ func (s *polledSocket) reportReadiness(events uint32) {
 func (s *polledSocket) startServing(conn *polledConn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.endBlockingTask()
 	s.served, s.reading.deadline = conn, time.Time{}
 	s.queueRead()
 }
@@ -107,32 +100,37 @@ func (s *polledSocket) queueRead() {
 	case s.isTask:
 		s.hasNewEvent = true
 	default:
-		s.beginTask()
+		s.isTask, s.taskReadSize = true, 0
+		s.poller.batcher.BeginTask()
 		s.poller.readers.AddTask(s.served)
 	}
 }
 
-// endRead follows a worker's read of count bytes. One that has not filled its buffer has emptied the socket, and
-// further input causes an event. Only the end of the input may then remain unread.
-func (s *polledSocket) endRead(count int, isFull, hasFailed bool) {
+// readResult describes one read of a worker. isIncomplete is that of InputHandler.
+type readResult struct {
+	size                            int
+	isFull, isIncomplete, hasFailed bool
+}
+
+// endRead queues the socket again if it may have more input. A read that has not filled its buffer has emptied the
+// socket, and further input causes an event. Only the end of the input may then remain unread.
+func (s *polledSocket) endRead(result readResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case hasFailed:
-		s.served = nil
-		s.endTask()
-	case isFull || s.hasNewEvent || s.hasHungUp && count > 0:
+	s.taskReadSize += result.size
+	if !result.hasFailed && (result.isFull || s.hasNewEvent || s.hasHungUp && result.size > 0) {
 		s.hasNewEvent = false
 		s.poller.readers.AddTask(s.served)
-	default:
-		s.endTask()
+		return
 	}
-}
-
-func (s *polledSocket) countRead(count int) {
-	if s.taskReadSize.Add(int64(count)) >= backlogSize {
+	if result.hasFailed {
+		s.served = nil
+	}
+	if s.taskReadSize >= backlogSize || s.taskReadSize >= partialBacklogSize && result.isIncomplete {
 		s.poller.batcher.hasBacklog.Store(true)
 	}
+	s.isTask = false
+	s.poller.batcher.EndTask()
 }
 
 // getLastArrival returns when the kernel last received data, to within its tick, or zero after Close.
@@ -146,24 +144,6 @@ func (s *polledSocket) getLastArrival() (arrival time.Time) {
 		return nil
 	})
 	return arrival
-}
-
-func (s *polledSocket) beginTask() {
-	s.isTask = true
-	s.taskReadSize.Store(0)
-	s.poller.batcher.BeginTask()
-}
-
-func (s *polledSocket) endTask() {
-	s.isTask = false
-	s.poller.batcher.EndTask()
-}
-
-// endBlockingTask ends the task of a goroutine that reads with Read.
-func (s *polledSocket) endBlockingTask() {
-	if s.isTask && s.served == nil {
-		s.endTask()
-	}
 }
 
 // scheduleWakeup ensures that the waiting goroutines wake no later than deadline.
@@ -219,7 +199,6 @@ func (s *polledSocket) Close() error {
 	return s.runIfOpen(func() error {
 		s.isClosed = true
 		s.stopTimer()
-		s.endBlockingTask()
 		s.queueRead() // The read fails, which ends serveInput.
 		s.changed.Broadcast()
 		return unix.Close(s.descriptor)

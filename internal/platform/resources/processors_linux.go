@@ -18,6 +18,7 @@ const (
 	sampleWeight   = 0.25
 	maxUtilization = 0.7
 	// The gate holds scans back from a busy processor, so maxScanDelay shows a shortage that the utilization hides.
+	// Its size is unknown, so all processors return at once.
 	maxScanDelay = 30 * time.Millisecond
 	// Below idleCores a process has few wake-ups to save, and keeps a second processor for the next query.
 	idleCores = 0.05
@@ -69,7 +70,9 @@ func (p *processorPolicy) raiseCount(count int) {
 func (p *processorPolicy) addSample(usedCores float64, scanDelay time.Duration) int {
 	p.meanCores += sampleWeight * (usedCores - p.meanCores)
 	switch half := (p.count + 1) / 2; {
-	case p.meanCores > maxUtilization*float64(p.count) || scanDelay >= maxScanDelay:
+	case scanDelay >= maxScanDelay:
+		p.raiseCount(p.limit)
+	case p.meanCores > maxUtilization*float64(p.count):
 		p.raiseCount(2 * p.count)
 	case p.meanCores < maxUtilization*float64(half):
 		p.count = half

@@ -40,5 +40,5 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 	require.Equal(t, []int{1, 1, 1}, addSamples(1, 1, 0.3), "short burst")
 	require.Equal(t, []int{1, 2, 4, 8, 12}, addSamples(1, 1, 2, 4, 8), "saturation")
 	require.Equal(t, 3, getSteadyCount(2), "moderate load")
-	require.Equal(t, 6, policy.addSample(2, maxScanDelay), "queued scans")
+	require.Equal(t, 12, policy.addSample(2, maxScanDelay), "queued scans")
 }

@@ -15,16 +15,15 @@ func IsLoopback(address string) bool {
 	return name == "localhost" || net.ParseIP(name).IsLoopback()
 }
 
-// RequireLocalHost protects an unauthenticated loopback listener from DNS rebinding, in which a web page's own
-// name resolves to 127.0.0.1. It refuses every request whose Host header is a DNS name other than "localhost".
-func RequireLocalHost(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if name := getHostName(request.Host); name != "" && name != "localhost" && net.ParseIP(name) == nil {
-			httperror.Write(writer, http.StatusForbidden,
-				"the Host header must be localhost or an IP address, unless the node has --credentials or --insecure")
-			return
-		}
-		next.ServeHTTP(writer, request)
+// RouteForeignHost protects an unauthenticated loopback listener from DNS rebinding, in which a web page's own name
+// resolves to 127.0.0.1. If the Host header is a DNS name other than "localhost", it returns a refusal, and else nil.
+func RouteForeignHost(request *http.Request) http.Handler {
+	if name := getHostName(request.Host); name == "" || name == "localhost" || net.ParseIP(name) != nil {
+		return nil
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		httperror.Write(writer, http.StatusForbidden,
+			"the Host header must be localhost or an IP address, unless the node has --credentials or --insecure")
 	})
 }
 
