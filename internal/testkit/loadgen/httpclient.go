@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -33,7 +34,14 @@ func (c *Config) NewHTTPTransport() *http.Transport {
 func (c *Config) OpenAPIResponse(
 	ctx context.Context, transport http.RoundTripper, address, path string,
 ) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.formatURL(address, path), nil)
+	return c.SendAPIRequest(ctx, transport, http.MethodGet, address, path, nil)
+}
+
+// SendAPIRequest is OpenAPIResponse for any method and body.
+func (c *Config) SendAPIRequest(
+	ctx context.Context, transport http.RoundTripper, method, address, path string, body []byte,
+) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.formatURL(address, path), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -42,11 +50,11 @@ func (c *Config) OpenAPIResponse(
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
+		return nil, fmt.Errorf("%s %s: %w", method, request.URL, err)
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		return nil, fmt.Errorf("GET %s: %w", request.URL, readStatusError(response))
+		return nil, fmt.Errorf("%s %s: %w", method, request.URL, readStatusError(response))
 	}
 	return response.Body, nil
 }

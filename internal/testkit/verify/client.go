@@ -171,6 +171,24 @@ func (c *apiClient) getJSON(ctx context.Context, path string, result any) error 
 	return c.readResponse(ctx, path, func(body io.Reader) error { return json.UnmarshalRead(body, result) })
 }
 
+// sendChange sends body, unless it is nil, as JSON.
+func (c *apiClient) sendChange(ctx context.Context, method, path string, body any) (err error) {
+	var encoded []byte
+	if body != nil {
+		encoded, err = json.Marshal(body)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+	response, err := c.load.SendAPIRequest(ctx, c.transport, method, c.selectAddress(), path, encoded)
+	if err != nil {
+		return err
+	}
+	return response.Close()
+}
+
 // readRecords calls visit, concurrently, for at most limit records of the bucket that starts at bucketMs, whose trace
 // IDs start with prefix. It returns true if it has read all such records.
 func (c *apiClient) readRecords(

@@ -23,6 +23,8 @@ type Totals struct {
 	Records         int64 `json:"records"`
 	OnceOnlyRecords int64 `json:"once_only_records"`
 	LinkedTraces    int64 `json:"linked_traces"`
+	// KeptTraces counts the checked traces of keep rules, once for each rule.
+	KeptTraces int64 `json:"kept_traces"`
 	// MaxStoreDelayMs is the longest time from the close of a bucket to the stored_at of a complete record in it.
 	MaxStoreDelayMs int64 `json:"max_store_delay_ms"`
 	// MaxSealDelayMs is the longest time from the close of a bucket to the first poll that showed it sealed.
@@ -38,6 +40,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.Records += other.Records
 	t.OnceOnlyRecords += other.OnceOnlyRecords
 	t.LinkedTraces += other.LinkedTraces
+	t.KeptTraces += other.KeptTraces
 	t.MaxStoreDelayMs = max(t.MaxStoreDelayMs, other.MaxStoreDelayMs)
 	t.MaxSealDelayMs = max(t.MaxSealDelayMs, other.MaxSealDelayMs)
 }

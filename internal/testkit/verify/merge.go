@@ -24,13 +24,17 @@ func (r *Report) String() string {
 	for _, violations := range r.Violations {
 		violationCount += violations.Count
 	}
+	kept := ""
+	if r.KeptTraces > 0 {
+		kept = fmt.Sprintf("kept traces: %d\n", r.KeptTraces)
+	}
 	return fmt.Sprintf("traces: %d counted, %s expected, %d ambiguous\n"+
 		"late spans: %d counted, %s expected\n"+
-		"records: %d (%d once-only flows), with %d linked traces\n"+
+		"records: %d (%d once-only flows), with %d linked traces\n%s"+
 		"after a bucket closed: last complete record stored in %.1f s, sealed in %.1f s\n"+
 		"violations: %d",
 		r.CountedTraces, r.ExpectedTraces, r.AmbiguousTraces, r.CountedLateSpans, r.ExpectedLateSpans,
-		r.Records, r.OnceOnlyRecords, r.LinkedTraces,
+		r.Records, r.OnceOnlyRecords, r.LinkedTraces, kept,
 		float64(r.MaxStoreDelayMs)/1000, float64(r.MaxSealDelayMs)/1000, violationCount)
 }
 

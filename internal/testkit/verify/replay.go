@@ -129,16 +129,18 @@ func (r *replay) replayTraces(remainder, divisor loadgen.TraceNumber) {
 // newOutcomeTable returns an empty outcome for every stored trace and every trace in a representative's link group.
 func (v *verifier) newOutcomeTable() outcomeTable {
 	outcomes := outcomeTable{}
+	records := slices.Clone(v.keptRecords)
 	for _, bucket := range v.buckets {
-		for _, record := range bucket.records {
-			representative, _ := v.workload.FindTrace(record.traceID)
-			group := v.workload.GetLinkGroup(representative)
-			for trace := group.First; trace <= group.Source; trace++ {
-				outcomes[trace] = nil
-			}
-			for _, member := range record.members {
-				outcomes[member.trace] = nil
-			}
+		records = slices.AppendSeq(records, maps.Values(bucket.records))
+	}
+	for _, record := range records {
+		representative, _ := v.workload.FindTrace(record.traceID)
+		group := v.workload.GetLinkGroup(representative)
+		for trace := group.First; trace <= group.Source; trace++ {
+			outcomes[trace] = nil
+		}
+		for _, member := range record.members {
+			outcomes[member.trace] = nil
 		}
 	}
 	for trace := range outcomes {
@@ -202,6 +204,9 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	}
 	r.windows = result.windows
 	r.countWindows(trace, pending.flow, &result)
+	if len(r.keepRules) > 0 {
+		r.matchTrace(trace, pending.deliveries, &result)
+	}
 	if windows := result.windows; len(windows) > 0 {
 		period := Range{
 			r.timing.getBucketStart(windows[0].opening.Min), r.timing.getBucketStart(windows[len(windows)-1].opening.Max),

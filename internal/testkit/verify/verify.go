@@ -39,6 +39,7 @@ type Config struct {
 	HasFaults    bool          `name:"faults" help:"Nodes fail during the run: late spans may count twice."`
 	MaxSaveDelay time.Duration `help:"Time after a failed attempt in which a paused node may save it. Default: 2m."`
 	SampleSize   int           `help:"Records per bucket that are read repeatedly during the run. Default: 1000."`
+	HasKeepRules bool          `name:"keep-rules" help:"Add two keep rules for the run, and check their traces."`
 
 	// HasOtherClients allows late spans of services that the workload does not have.
 	HasOtherClients bool `kong:"-"`
@@ -97,6 +98,9 @@ func (c *Config) applyDefaults(ctx context.Context, load loadgen.Config) error {
 	if c.Bucket < time.Millisecond || c.MaxSaveDelay < 0 {
 		return fmt.Errorf("bucket is %s and max-save-delay is %s, expected positive durations", c.Bucket, c.MaxSaveDelay)
 	}
+	if c.HasKeepRules && load.ShardCount > 1 {
+		return errors.New("keep rules cannot be checked in a run with several shards")
+	}
 	if index := slices.IndexFunc(c.TagKeys, loadgen.IsVariableKey); index >= 0 {
 		return fmt.Errorf("tag key %q has a random value in generated spans and cannot be verified", c.TagKeys[index])
 	}
@@ -140,6 +144,13 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 		return nil, err
 	}
 	v.hasAllDurations = v.identities.FormatVersion >= 4
+	if config.HasKeepRules {
+		v.keepRules = newKeepRules(load)
+		defer v.removeKeepRules(ctx)
+		if err := v.changeKeepRules(ctx, true, startTimeout); err != nil {
+			return nil, err
+		}
+	}
 	if err := v.observeLoad(ctx, loadContext, generator); err != nil {
 		return nil, err
 	}
@@ -149,8 +160,13 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	if err := v.updateIdentities(ctx, config.SealTimeout); err != nil {
 		return nil, err
 	}
+	if err := v.observeKeptTraces(ctx); err != nil {
+		return nil, err
+	}
 	config.Logger.Info("replaying the workload")
-	v.checkRecords(v.replayWorkload())
+	outcomes := v.replayWorkload()
+	v.checkRecords(outcomes)
+	v.checkKeptTraces(outcomes)
 	v.ledger.HasFaults = config.HasFaults
 	v.ledger.Violations = v.violations.Violations
 	return v.ledger, nil
@@ -174,6 +190,11 @@ type verifier struct {
 	retainedFromMs int64
 	// otherLateCounts has, by bucket, the late spans for which isOtherService is true.
 	otherLateCounts map[int64]lateCount
+
+	// keepRules is empty unless Config.HasKeepRules. The buckets from keptFromMs on have all their keptRecords.
+	keepRules   []*keepRule
+	keptRecords []*observedRecord
+	keptFromMs  int64
 
 	// identities is read before the load. Its Applied is updated whenever a bucket is sealed.
 	identities identityHistory

@@ -22,6 +22,7 @@ const (
 	RuleCounts     Rule = "counts"   // occurrence_count is exact
 	RuleIdentity   Rule = "identity" // fingerprint and complete follow from the shape
 	RuleTime       Rule = "time"     // window_start and bucket follow from the arrival times
+	RuleKeep       Rule = "keep"     // keep rules count and store exactly the matching traces
 	RuleNovelty    Rule = "new"      // new, subset_of and first_seen follow from the earlier records
 )
 

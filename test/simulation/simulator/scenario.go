@@ -132,6 +132,7 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 	waitUntil(progressTimeout, c.checkHealth)
 
 	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: maxFaultDuration}
+	verification.HasKeepRules = load.Seed%3 == 0
 	verification.IsWorking = func(address string) bool {
 		return slices.ContainsFunc(c.listMembers(), func(s *server) bool { return s.addresses.API == address })
 	}
