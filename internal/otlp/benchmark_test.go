@@ -55,8 +55,8 @@ func BenchmarkScan(b *testing.B) {
 }
 
 // encodeRequests returns the records of requests, encoded with a dictionary that has already seen them.
-func encodeRequests(b *testing.B, requests [][]byte) (log *columnLog, records [][]byte) {
-	log = newColumnLog(newDefaultRules())
+func encodeRequests(b *testing.B, requests [][]byte, rules model.EpochRules) (log *columnLog, records [][]byte) {
+	log = newColumnLog(rules)
 	for _, request := range slices.Concat(requests, requests) {
 		_, record, err := log.scanner.ScanAndEncode(
 			request, log.rules, new(summary.Batch), log.dictionary, make([]byte, 2*len(request)))
@@ -70,10 +70,16 @@ func encodeRequests(b *testing.B, requests [][]byte) (log *columnLog, records []
 }
 
 // BenchmarkScanAndEncode reports the bytes of a log that has each request once, with the definitions.
-func BenchmarkScanAndEncode(b *testing.B) {
+func BenchmarkScanAndEncode(b *testing.B) { measureEncoding(b, newDefaultRules()) }
+
+func BenchmarkScanAndEncodeWithKeepRules(b *testing.B) {
+	measureEncoding(b, AddBenchmarkKeepRules(newDefaultRules()))
+}
+
+func measureEncoding(b *testing.B, rules model.EpochRules) {
 	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
 		var batch summary.Batch
-		log, _ := encodeRequests(b, requests)
+		log, _ := encodeRequests(b, requests, rules)
 		output := make([]byte, otlp.MaxRequestSize)
 		spanCount := measurePerSpan(b, requests, func(index int) error {
 			_, _, err := log.scanner.ScanAndEncode(requests[index], log.rules, &batch, log.dictionary, output)
@@ -87,7 +93,7 @@ func BenchmarkScanColumns(b *testing.B) {
 	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
 		var batch summary.Batch
 		var scanner *otlp.ColumnScanner
-		log, records := encodeRequests(b, requests)
+		log, records := encodeRequests(b, requests, newDefaultRules())
 		measurePerSpan(b, requests, func(index int) error {
 			if index == 0 {
 				scanner, _ = otlp.NewColumnScanner(log.rules, log.readDefinition)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
@@ -213,5 +214,22 @@ func (c *ColumnScanner) scanSpan(span *columns.Span) (err error) {
 	var values template.Values
 	decoder.ReadFixedValues(span, &values)
 	c.state.addTemplateSpan(common, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
+	if common.keep != nil {
+		return c.addMatches(common.keep, span, &values)
+	}
+	return nil
+}
+
+// addMatches inflates the record's values only if a keep rule reads them.
+func (c *ColumnScanner) addMatches(evaluated *filter.Template, span *columns.Span, values *template.Values) error {
+	candidates := c.state.keep.findCandidates(evaluated, values.StartTime, values.EndTime)
+	var literals []byte
+	if evaluated.NeedsValues(candidates) {
+		if err := c.decoder.ExpandValues(); err != nil {
+			return err
+		}
+		values.Packed, literals = c.decoder.GetPacked(span), c.decoder.GetLiterals(span.Reference)
+	}
+	c.state.addTemplateMatches(evaluated, candidates, values.Packed, literals)
 	return nil
 }

@@ -91,6 +91,10 @@ func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
 	if s.writer == &s.ownWriter {
 		common := s.applyLabelSlots(&matched.templateSummary, s.writer.GetPendingLiterals(match))
 		s.addTemplateSpan(common, &match.TraceID, match.SpanID, match.ParentID, match.StartTime, match.EndTime)
+		if evaluated := matched.keep; evaluated != nil {
+			s.addTemplateMatches(evaluated, s.keep.findCandidates(evaluated, match.StartTime, match.EndTime),
+				s.writer.GetPackedBuffer()[:match.PackedSize], s.writer.GetPendingLiterals(match))
+		}
 	} else {
 		// The process that logs the record summarizes it.
 		s.addServiceToBatch()

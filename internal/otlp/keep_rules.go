@@ -3,6 +3,7 @@ package otlp
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/template"
@@ -24,6 +25,9 @@ type keepMatcher struct {
 	compiledKeepRules
 	// resource is the result for the current resource.
 	resource filter.Resource
+	// duration is that of the span of the last findCandidates.
+	duration time.Duration
+	matcher  filter.TemplateMatcher
 }
 
 func (k *keepMatcher) setRules(rules *model.EpochRules) error {
@@ -77,23 +81,26 @@ func (k *keepMatcher) matchSpan(span []byte) filter.Mask {
 	return k.filters.MatchSpan(&k.resource, span)
 }
 
-// evaluateTemplate returns what the constant fields of a valid definition decide.
-func (k *keepMatcher) evaluateTemplate(definition template.Definition) filter.Template {
+// evaluateTemplate returns nil if no span of a valid definition can match.
+func (k *keepMatcher) evaluateTemplate(definition template.Definition) *filter.Template {
 	if k.filters == nil {
-		return filter.Template{}
+		return nil
 	}
-	var parts []template.Part
-	for part := range definition.IterateParts {
-		parts = append(parts, part)
-	}
-	return k.filters.EvaluateTemplate(definition.GetExample(), func(end int) (result filter.Variability) {
-		for ; len(parts) > 0 && parts[0].Offset < end; parts = parts[1:] {
-			if kind := parts[0].Kind; kind == template.FieldSlot {
-				result = filter.VariableContent
-			} else if kind > template.EventTime {
-				result = filter.VariableValue
-			}
+	return k.filters.EvaluateTemplate(definition)
+}
+
+// findCandidates begins the evaluation of a span of the current resource, whose template has the result evaluated.
+func (k *keepMatcher) findCandidates(evaluated *filter.Template, startTime, endTime uint64) filter.Mask {
+	k.duration = GetSpanDuration(startTime, endTime)
+	return k.filters.FindCandidates(evaluated, &k.resource, k.duration)
+}
+
+// addTemplateMatches follows findCandidates and the span's summary.
+func (s *scanState) addTemplateMatches(evaluated *filter.Template, candidates filter.Mask, packed, literals []byte) {
+	if k := &s.keep; candidates != 0 {
+		span := filter.TemplateSpan{
+			Template: evaluated, Resource: &k.resource, Duration: k.duration, Packed: packed, Literals: literals,
 		}
-		return result
-	})
+		s.batch.AddMatches(k.matcher.MatchCandidates(k.filters, candidates, &span))
+	}
 }

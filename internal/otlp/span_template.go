@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/model"
@@ -13,13 +14,15 @@ type spanTemplate struct {
 	matcher template.Matcher
 	id      columns.EntryID
 	templateSummary
-	_ [16]byte
+	_ [8]byte
 }
 
 // templateSummary is the part of a summary that a template decides under some rules.
 type templateSummary struct {
 	// labelSlots is nil if no slot affects the summary. Otherwise applyLabelSlots completes it.
 	labelSlots *labelSlots
+	// keep is nil if no span of the template matches a keep rule.
+	keep *filter.Template
 	// isComplete is false if a span must be parsed, because it has links or another variable part affects its summary.
 	isComplete bool
 	class      summary.Class
@@ -37,7 +40,7 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 		result.isComplete = result.isComplete && len(s.labelers[index].tags) <= maxMaskedTags
 		result.terms[index] = s.labelers[index].saveSpanTerms(s.name, s.statusCode)
 	}
-	result.isComplete = result.isComplete && !s.keep.evaluateTemplate(definition).MayMatch()
+	result.keep = s.keep.evaluateTemplate(definition)
 	slots, isSufficient, err := s.findLabelSlots(definition)
 	result.labelSlots, result.isComplete = slots, result.isComplete && isSufficient
 	return result, err

@@ -74,7 +74,7 @@ func BenchmarkStoreTraces(b *testing.B) {
 
 func (i storingInput) measureExtraction(b *testing.B, maxTraceCount int) {
 	var extractor otlp.Extractor
-	log, records := encodeRequests(b, i.requests)
+	log, records := encodeRequests(b, i.requests, newDefaultRules())
 	readDefinition := log.readDefinition
 	measurePerSpan(b, i.requests, func(index int) error {
 		ids := i.ids[index]

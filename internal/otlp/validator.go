@@ -77,6 +77,10 @@ func (v *Validator) AddTemplateSpan(valid *ValidTemplate, values *template.Value
 	}
 	common := v.state.applyLabelSlots(&valid.summary, literals)
 	v.state.addTemplateSpan(common, values.TraceID, values.SpanID, values.ParentID, values.StartTime, values.EndTime)
+	if evaluated := common.keep; evaluated != nil {
+		candidates := v.state.keep.findCandidates(evaluated, values.StartTime, values.EndTime)
+		v.state.addTemplateMatches(evaluated, candidates, values.Packed, literals)
+	}
 	return true
 }
 

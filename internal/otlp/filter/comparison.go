@@ -92,17 +92,22 @@ type comparison struct {
 	pattern *regexp.Regexp
 }
 
+// compareString requires a literal of stringType.
+func (c *comparison) compareString(text []byte) bool {
+	if c.pattern != nil {
+		return (bytes.Contains(text, c.literal.text) && c.pattern.Match(text)) == (c.operator == matches)
+	}
+	return c.operator.accepts(bytes.Compare(text, c.literal.text))
+}
+
 // compareScalar is false twice if the types of actual and of the literal are not comparable.
 func (c *comparison) compareScalar(actual *value) (isSatisfied, isComparable bool) {
 	var order int
 	switch literal := &c.literal; {
 	case min(actual.valueType, literal.valueType) < integerType && actual.valueType != literal.valueType:
 		return false, false
-	case c.pattern != nil:
-		isMatch := bytes.Contains(actual.text, literal.text) && c.pattern.Match(actual.text)
-		return isMatch == (c.operator == matches), true
 	case actual.valueType == stringType:
-		order = bytes.Compare(actual.text, literal.text)
+		return c.compareString(actual.text), true
 	case actual.valueType != floatType && literal.valueType != floatType:
 		order = cmp.Compare(actual.integer, literal.integer)
 	case actual.valueType != floatType:
@@ -120,6 +125,9 @@ func (c *comparison) compareScalar(actual *value) (isSatisfied, isComparable boo
 // compareAttribute takes an AnyValue. Of an array's comparable elements, one must satisfy a positive operator, and all
 // a negative one.
 func (c *comparison) compareAttribute(anyValue []byte) bool {
+	if len(anyValue) >= 2 && anyValue[0] == tagStringValue && int(int8(anyValue[1])) == len(anyValue)-2 {
+		return c.literal.valueType == stringType && c.compareString(anyValue[2:])
+	}
 	scalar, arrayFields := decodeAnyValue(anyValue)
 	isSatisfied, _ := c.compareScalar(&scalar)
 	for arrays := (reader{rest: arrayFields}); arrays.findField(tagArrayValue); {
@@ -144,9 +152,9 @@ func decodeAnyValue(anyValue []byte) (scalar value, arrayFields []byte) {
 		case tagStringValue:
 			scalar, arrayFields = newString(fields.value), nil
 		case tagBoolValue:
-			scalar, arrayFields = value{valueType: boolType, integer: int64(min(fields.getVarint(), 1))}, nil
+			scalar, arrayFields = value{valueType: boolType, integer: int64(min(decodeVarint(fields.value), 1))}, nil
 		case tagIntValue:
-			scalar, arrayFields = newInteger(int64(fields.getVarint())), nil
+			scalar, arrayFields = newInteger(int64(decodeVarint(fields.value))), nil
 		case tagDoubleValue:
 			scalar, arrayFields = newNumber(math.Float64frombits(binary.LittleEndian.Uint64(fields.value))), nil
 		case tagMapValue, tagBytesValue, tagStringIndexValue:

@@ -13,7 +13,8 @@ const MaxSetSize = 32
 // Mask has a bit for each filter of a Set.
 type Mask = uint32
 
-// Set evaluates several filters in one pass over a span. It is immutable. On malformed input it returns any result.
+// Set evaluates several filters in one pass over a span. It is safe for concurrent use. On malformed input it
+// returns any result.
 type Set struct {
 	filters [MaxSetSize]*Filter
 	members Mask
@@ -24,6 +25,7 @@ type Set struct {
 	defaults outcome
 	// No duration below minRelevantDuration satisfies a comparison.
 	minRelevantDuration time.Duration
+	templates           sharedTemplates
 }
 
 // member is a comparison with its position in a Set.
@@ -164,7 +166,7 @@ func (s *Set) MatchSpan(resource *Resource, span []byte) Mask {
 		case tagEndTime:
 			endTime = binary.LittleEndian.Uint64(fields.value)
 		default:
-			state.addSpanField(&fields)
+			state.addSpanField(fields.tag, fields.value)
 		}
 	}
 	if startTime == 0 || endTime < startTime || endTime > math.MaxInt64 {
@@ -173,20 +175,20 @@ func (s *Set) MatchSpan(resource *Resource, span []byte) Mask {
 	return state.finish(resource, time.Duration(endTime-startTime))
 }
 
-func (e *evaluation) addSpanField(field *reader) {
-	switch field.tag {
+func (e *evaluation) addSpanField(tag uint64, content []byte) {
+	switch tag {
 	case tagSpanAttribute:
-		e.addAttribute(SpanAttribute, field.value)
+		e.addAttribute(SpanAttribute, content)
 	case tagName:
-		e.setIntrinsic(Name, newString(field.value))
+		e.setIntrinsic(Name, newString(content))
 	case tagKind:
-		e.setIntrinsic(Kind, newInteger(int64(int32(field.getVarint()))))
+		e.setIntrinsic(Kind, newInteger(int64(int32(decodeVarint(content)))))
 	case tagStatus:
-		for codes := (reader{rest: field.value}); codes.findField(tagStatusCode); {
-			e.setIntrinsic(Status, newInteger(int64(int32(codes.getVarint()))))
+		for codes := (reader{rest: content}); codes.findField(tagStatusCode); {
+			e.setIntrinsic(Status, newInteger(int64(int32(decodeVarint(codes.value)))))
 		}
 	case tagEvent:
-		attributes := reader{rest: field.value}
+		attributes := reader{rest: content}
 		for len(e.set.byField[EventAttribute]) > 0 && attributes.findField(tagEventAttribute) {
 			e.addAttribute(EventAttribute, attributes.value)
 		}
@@ -201,13 +203,20 @@ func (m *member) appliesTo(owner Field, key []byte) bool {
 func (e *evaluation) addAttribute(owner Field, attribute []byte) {
 	key, anyValue := splitAttribute(attribute)
 	for _, c := range e.set.attributes[hashKey(key)] {
-		if e.candidates&(1<<c.filter) == 0 || !c.appliesTo(owner, key) {
-			continue
+		if c.appliesTo(owner, key) {
+			e.addValue(c, anyValue)
 		}
-		e.shadowed[c.filter] |= c.bit
-		if c.compareAttribute(anyValue) {
-			e.satisfied[c.filter] |= c.bit
-		}
+	}
+}
+
+// addValue takes the value of an attribute that c reads.
+func (e *evaluation) addValue(c *member, anyValue []byte) {
+	if e.candidates&(1<<c.filter) == 0 {
+		return
+	}
+	e.shadowed[c.filter] |= c.bit
+	if c.compareAttribute(anyValue) {
+		e.satisfied[c.filter] |= c.bit
 	}
 }
 

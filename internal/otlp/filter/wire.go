@@ -77,8 +77,8 @@ func (r *reader) findField(tag uint64) bool {
 	return false
 }
 
-func (r *reader) getVarint() uint64 {
-	number, _ := binary.Uvarint(r.value)
+func decodeVarint(data []byte) uint64 {
+	number, _ := binary.Uvarint(data)
 	return number
 }
 

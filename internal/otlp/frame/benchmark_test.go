@@ -15,9 +15,11 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/mask"
+	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/loadgen"
 )
 
@@ -60,11 +62,8 @@ func generateLoad(b *testing.B, config loadgen.Config) *benchmarkLoad {
 	generator, err := loadgen.New(config)
 	require.NoError(b, err)
 	require.NoError(b, generator.Run(ctx))
-	masker := mask.New(mask.Config{})
-	for range config.Hosts {
-		load.agents = append(load.agents, load.node.newAgent(masker))
-	}
-	load.firstMeasured = len(load.requests) * 2 / 3
+	load.agents, load.firstMeasured = make([]*testAgent, config.Hosts), len(load.requests)*2/3
+	load.startNode(load.node.rules)
 	return load
 }
 
@@ -81,6 +80,15 @@ func (l *benchmarkLoad) prefixNames(b *testing.B) {
 		var err error
 		l.requests[index], err = proto.Marshal(&traces)
 		require.NoError(b, err)
+	}
+}
+
+// startNode replaces the node and the agents.
+func (l *benchmarkLoad) startNode(rules model.EpochRules) {
+	l.node = newTestNode(rules, 0)
+	masker := mask.New(mask.Config{})
+	for index := range l.agents {
+		l.agents[index] = l.node.newAgent(masker)
 	}
 }
 
@@ -210,6 +218,9 @@ func BenchmarkFrames(b *testing.B) {
 			b.Run("node-frame", load.measureFrames)
 			b.Run("node-scan", load.measureScan)
 			b.Run("agent", load.measureAgent)
+			load.startNode(otlptest.AddBenchmarkKeepRules(load.node.rules))
+			b.Run("node-frame-rules", load.measureFrames)
+			b.Run("node-scan-rules", load.measureScan)
 		})
 	}
 }

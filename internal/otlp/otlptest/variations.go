@@ -79,7 +79,10 @@ func NewVariationRules() model.EpochRules {
 	rules.Current.NameRules = []model.NameRule{
 		{Service: "service 1", Pattern: `\d+`, Replacement: "N"}, {Pattern: "^name 3$", IsIgnored: true},
 	}
-	return rules
+	return AddKeepRules(rules, `{ span.id =~ "[0-7].*[a-f]" }`, `{ span.id < "8" && span.size > 200 }`, `{ .a = "500" }`,
+		`{ .a = "resource" || .b != "constant" }`, `{ name = "name 2" && kind = client }`, `{ name =~ "name \\d\\d+" }`,
+		`{ status = error && resource.service.name = "service 1" }`, `{ status != unset }`, `{ duration > 1s }`,
+		`{ event.detail =~ "id-.*" }`, `{ span.long =~ "y{131}|z+" && duration < 1h }`, `{ span.b = "" }`)
 }
 
 // ReverseIfValid returns request in pdata's field order, if pdata accepts it.

@@ -43,7 +43,7 @@ func (r *Rebuilder) RebuildSpan(definition Definition, values *Values, literals 
 			if size > len(packed) {
 				return nil, errCorrupt
 			}
-			unpackDigits(filler[:part.Argument], packed)
+			UnpackDigits(filler[:part.Argument], packed)
 			packed = packed[size:]
 		default:
 			hasOtherParts = true
@@ -55,8 +55,8 @@ func (r *Rebuilder) RebuildSpan(definition Definition, values *Values, literals 
 	return r.addVariableParts(allParts, values.StartTime, packed, literals)
 }
 
-// unpackDigits fills digits from packed, which has two in each byte.
-func unpackDigits(digits, packed []byte) {
+// UnpackDigits fills digits from packed, which has two in each byte.
+func UnpackDigits(digits, packed []byte) {
 	const ones = 0x0101010101010101
 	for ; len(digits) >= 8; digits, packed = digits[8:], packed[4:] {
 		word := uint64(binary.BigEndian.Uint32(packed))
