@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/verify"
 )
@@ -25,6 +27,7 @@ type clusterOptions struct {
 	Binary        string        `type:"existingfile" help:"flowdedup binary. Default: built from this checkout."`
 	DataDirectory string        `name:"data-dir" type:"existingdir" help:"Parent of the temporary data directory."`
 	ServeFlags    []string      `name:"serve-flag" sep:"none" help:"Extra flag for every node. Repeatable."`
+	KeepFilters   []string      `name:"keep" sep:"none" placeholder:"FILTER" help:"Add a keep rule. Repeatable."`
 	CPUProfiles   string        `name:"cpu-profiles" type:"existingdir" help:"Directory for a CPU profile of each node."`
 	NodeCPUs      []string      `name:"node-cpus" sep:"/" help:"CPU list that all nodes share, or one for each: 0/1/2."`
 	KillNode      bool          `help:"Kill a node after the measured time, and report the others' latency."`
@@ -137,6 +140,9 @@ func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node
 		meter.pids = append(meter.pids, node.PID)
 	}
 	meter.nodes = &nodeProbe{load: &o.Load, addresses: checks.APIs, profileDirectory: o.Cluster.CPUProfiles}
+	if err := o.addKeepRules(ctx, nodes[0].API); err != nil {
+		return result{}, err
+	}
 	generator, err := o.newGenerator(meter)
 	if err == nil && o.Cluster.Align {
 		err = o.waitForAlignedStart(ctx, generator.GetWorkload())
@@ -149,6 +155,20 @@ func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node
 		err = errors.Join(report.GetError(), meter.nodes.profiles.Wait())
 	}
 	return result{Load: generator.GetSummary(), Verification: report}, err
+}
+
+func (o *options) addKeepRules(ctx context.Context, address string) error {
+	client := api.NewClient(address)
+	if o.Load.TLS != nil {
+		client = api.NewTLSClient(address, o.Load.TLS, cmp.Or(o.Load.APIToken, o.Load.Token))
+	}
+	for index, filter := range o.Cluster.KeepFilters {
+		rule := api.KeepRuleRequest{Name: fmt.Sprint("bench-", index), Where: filter}
+		if _, err := client.AddKeepRule(ctx, rule); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForAlignedStart delays the load so that its last request arrives just before a bucket closes. Every run then

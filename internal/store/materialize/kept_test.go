@@ -2,6 +2,7 @@ package materialize_test
 
 import (
 	"math"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -93,5 +94,89 @@ func TestPinnedLateSpansAreFoundInEveryBucketAndExpire(t *testing.T) {
 		f.runUntil(4 * bucket)
 		f.EditState(func(state *state.State) { state.Expiry.Horizon = origin + 2*bucket })
 		f.WaitUntil("two parts expire", func() bool { return len(readParts()) == 3 })
+	})
+}
+
+// reportMatches is reportInterval, in which every trace matches the rules of mask. Each report is sent twice.
+func (f *fixture) reportMatches(mask uint32) {
+	starts := model.TimeRange{From: f.reported, To: f.reported + interval}
+	f.Time.Store(int64(starts.To + window))
+	for shard := range model.Shard(registrytest.ShardCount) {
+		for partition := range model.Partition(registrytest.PartitionCount) {
+			report := &model.Report{Partitions: []model.Partition{partition}, Range: starts}
+			for _, t := range f.pipeline.traces {
+				if starts.Contains(t.Start) && t.GetKeptShard(registrytest.ShardCount) == shard &&
+					t.ID.GetPartition(registrytest.PartitionCount) == partition {
+					report.Matches = append(report.Matches, model.Match{Trace: t.TraceKey, Mask: mask})
+				}
+			}
+			for range 2 {
+				_, err := f.Client.SubmitReport(f.t.Context(), shard, report)
+				require.NoError(f.t, err)
+			}
+		}
+	}
+	f.reported = starts.To
+}
+
+func (f *fixture) addKeepRules(limits ...int) {
+	rules := &model.KeepRules{}
+	for slot, limit := range limits {
+		rule := &model.KeepRule{ID: uint64(slot), Name: strconv.Itoa(slot), Slot: slot, MaxPerSecond: limit}
+		rules.Rules = append(rules.Rules, rule)
+	}
+	f.EditState(func(state *state.State) { state.KeepRules = rules })
+}
+
+func (f *fixture) getRuleCounts(id uint64) (sum registry.RuleCounts) {
+	for shard := range model.Shard(registrytest.ShardCount) {
+		counts, err := f.Client.GetRuleCounts(f.t.Context(), shard, []uint64{id})
+		require.NoError(f.t, err)
+		sum.Matched, sum.Kept = sum.Matched+counts[0].Matched, sum.Kept+counts[0].Kept
+	}
+	return sum
+}
+
+func TestRuleKeepsItsLimitOfEachSecondOverAllReportsAndATraceIsStoredOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var traces []*trace
+		for number := range 60 {
+			traces = append(traces, newTrace(number, model.Time(100*number), 0))
+		}
+		f := startFixture(t, 1, newPipeline(1, traces))
+		f.addKeepRules(7, 100)
+		require.True(t, f.pinTrace(traces[59]))
+		for f.reported < origin+bucket {
+			f.reportMatches(0b11)
+			f.RestartReplicas()
+		}
+		f.waitUntilIdle()
+		require.Equal(t, registry.RuleCounts{Matched: 60, Kept: 42}, f.getRuleCounts(0))
+		require.Equal(t, registry.RuleCounts{Matched: 60, Kept: 60}, f.getRuleCounts(1))
+		require.Len(t, f.readKeptGroups("0"), 42)
+		require.Len(t, f.readKeptGroups("1"), 60)
+		require.EqualValues(t, 60, f.getTotals().KeptCount)
+	})
+}
+
+func TestMatchesCountAsOverTheLimitWhileStoringThemIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var traces []*trace
+		for number := range 90 {
+			traces = append(traces, newTrace(number, model.Time(2000*number), 0))
+		}
+		p := newPipeline(1, traces)
+		p.blockedID, p.unblocked = traces[0].ID, make(chan struct{})
+		f := startFixture(t, 1, p)
+		f.addKeepRules(100)
+		for f.reported < origin+180_000 {
+			f.reportMatches(1)
+		}
+		close(p.unblocked)
+		f.waitUntilIdle()
+		counts := f.getRuleCounts(0)
+		require.EqualValues(t, 90, counts.Matched)
+		require.InDelta(t, 31, counts.Kept, 3)
+		require.Len(t, f.readKeptGroups("0"), int(counts.Kept))
 	})
 }
