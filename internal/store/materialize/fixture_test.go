@@ -43,8 +43,8 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 		metrics := prometheus.NewRegistry()
 		f.metrics, f.replicas = append(f.metrics, metrics), append(f.replicas, service.ListShards()[0])
 		materializer := materialize.New(materialize.Config{
-			ObserveTrace: p.observeTrace,
-			Registry:     service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
+			ObserveTrace: p.observeTrace, ObserveKeptBytes: func(int) {},
+			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 			FlushExport: p.flushExport, ShapeIndexBudget: p.shapeIndexBudget,
 			Disk: instance.Host.Disk, ScratchDirectory: "scratch",

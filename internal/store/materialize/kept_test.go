@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/state"
@@ -42,7 +43,11 @@ func TestPinnedTraceIsStoredOnceWithItsGroupAndChangesNoFlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flow, target, pinned := newTrace(0, 0, 2), newTrace(1, bucket-1, 0), newTrace(2, bucket, 0, 1)
 		open, source := newTrace(3, 2*bucket+1, 0), newTrace(4, 9*bucket, 0, 2)
-		f := startFixture(t, 1, newPipeline(1, []*trace{flow, target, pinned, open, source}))
+		p := newPipeline(1, []*trace{flow, target, pinned, open, source})
+		p.observeTrace = func(_ model.Fingerprint, start model.Time, _ int, _ func() []byte, _, _ bool) {
+			assert.Equal(t, flow.Start, start, "a service is charged for a kept trace")
+		}
+		f := startFixture(t, 1, p)
 		f.runUntil(2 * bucket)
 		expectedTotals := f.getTotals()
 		for _, requested := range []*trace{pinned, pinned, open} {
@@ -166,7 +171,7 @@ func TestMatchesCountAsOverTheLimitWhileStoringThemIsBehind(t *testing.T) {
 			traces = append(traces, newTrace(number, model.Time(2000*number), 0))
 		}
 		p := newPipeline(1, traces)
-		p.blockedID, p.unblocked = traces[0].ID, make(chan struct{})
+		p.blockedID = traces[0].ID
 		f := startFixture(t, 1, p)
 		f.addKeepRules(100)
 		for f.reported < origin+180_000 {

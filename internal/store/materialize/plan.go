@@ -206,12 +206,14 @@ func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer
 	isPlanned, locations := make([]bool, len(entries)), make([]registry.Location, len(entries))
 	missingNumbers := make([]int, 0, len(entries))
 	for _, added := range t.plan.additions {
+		isKept := added.record.IsKept(t.settings)
 		for number := added.from; number < added.to; number++ {
+			entry := &entries[number]
+			entry.isOnlyKept = isKept && (entry.isOnlyKept || !isPlanned[number])
 			if isPlanned[number] {
 				continue
 			}
 			var isStored bool
-			entry := &entries[number]
 			if locations[number], isStored = entry.placements.Locate(entry.Start); !isStored {
 				missingNumbers = append(missingNumbers, number)
 			}
