@@ -7,14 +7,20 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// minZoneCount is the number of zones from which the Raft groups survive the loss of any one.
+const minZoneCount = state.GroupSize
+
 // getMemoryLimit returns the part of budget that node may fill. The rest is reserved for the partitions
-// that it takes over if one machine fails, because their spans are acknowledged and cannot be refused. The reserve is
-// released while a member is down, the node's partitions move, or it has those of a slow or draining member.
+// that it takes over if one machine or one of at least minZoneCount zones fails, because their spans are acknowledged
+// and cannot be refused. The reserve is released while a member is down, the node's partitions move, or it has those of
+// a slow or draining member.
 func getMemoryLimit(state *state.State, node model.NodeID, budget int64) int64 {
+	zones := map[string]bool{}
 	for _, member := range state.Members {
 		if member.IsDown {
 			return budget
 		}
+		zones[member.Zone] = true
 	}
 	var ownedCount, takeoverCount int64
 	self, standbyCounts := state.Members[node], map[string]int64{}
@@ -26,9 +32,11 @@ func getMemoryLimit(state *state.State, node model.NodeID, budget int64) int64 {
 		if assignment.Owner == node {
 			ownedCount++
 		} else if copies.Standby == node && self != nil && state.IsLive(assignment.Owner) {
-			domain := string(assignment.Owner) // A node on this machine can fail alone.
-			if machine := state.Members[assignment.Owner].Machine; machine != self.Machine {
-				domain = cmp.Or(machine, domain)
+			owner, domain := state.Members[assignment.Owner], string(assignment.Owner) // A node on this machine can fail alone.
+			if owner.Zone != self.Zone && len(zones) >= minZoneCount {
+				domain = "zone " + owner.Zone
+			} else if owner.Machine != self.Machine {
+				domain = cmp.Or(owner.Machine, domain)
 			}
 			standbyCounts[domain]++
 			takeoverCount = max(takeoverCount, standbyCounts[domain])

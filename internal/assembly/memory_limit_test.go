@@ -77,6 +77,20 @@ func TestReserveIsReleasedAfterATakeoverFromALiveMember(t *testing.T) {
 	}
 }
 
+func TestReserveCoversTheTakeoverOfAZone(t *testing.T) {
+	const memoryBudget, nodeCount = 600, 9
+	getNode := func(index int) model.NodeID { return model.NodeID(fmt.Sprint("node", index%nodeCount)) }
+	current := &state.State{Members: map[model.NodeID]*state.Member{}}
+	for index := range nodeCount {
+		current.Members[getNode(index)] = &state.Member{Machine: string(getNode(index)), Zone: fmt.Sprint(index % 3)}
+		for _, distance := range []int{1, 2, 4, 5, 7, 8} {
+			current.Partitions = append(current.Partitions, state.Assignment{Owner: getNode(index)})
+			current.Checkpoints = append(current.Checkpoints, state.CheckpointCopies{Standby: getNode(index + distance)})
+		}
+	}
+	require.EqualValues(t, memoryBudget*2/3, getMemoryLimit(current, getNode(0), memoryBudget))
+}
+
 func TestAssemblyAcceptsSpansUpToItsBudget(t *testing.T) {
 	const budget = 3 << 20
 	current, nodes := &state.State{Members: map[model.NodeID]*state.Member{}}, listTestNodes()
