@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
@@ -19,6 +20,16 @@ import (
 // The running node has newer memberships of its shards, which name it, and the founders' metadata does not list it.
 func TestRolledBackFoundersRecoverFromMeetingARunningLaterNode(t *testing.T) {
 	t.Parallel()
+	runMeetingAfterRollback(t, false)
+}
+
+// The founders' metadata lists the running node, but with an earlier process.
+func TestRolledBackFoundersRecoverFromMeetingANodeThatWasDownInTheirBackup(t *testing.T) {
+	t.Parallel()
+	runMeetingAfterRollback(t, true)
+}
+
+func runMeetingAfterRollback(t *testing.T, isDownInBackup bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := simcluster.New(t, model.Settings{
 			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second, PartitionCount: 8, ShardCount: 16,
@@ -28,11 +39,21 @@ func TestRolledBackFoundersRecoverFromMeetingARunningLaterNode(t *testing.T) {
 		c.WaitUntilReady()
 		time.Sleep(10 * time.Second)
 		founders := c.Machines
+		if isDownInBackup {
+			c.AddNode("d")
+			time.Sleep(10 * time.Second)
+			c.StopNode(3)
+			time.Sleep(40 * time.Second) // Its replicas are replaced.
+		}
 		var backups []simhost.Snapshot
 		for _, founder := range founders {
 			backups = append(backups, founder.TakeSnapshot())
 		}
-		c.AddNode("d")
+		if isDownInBackup {
+			c.RestartNode(3)
+		} else {
+			c.AddNode("d")
+		}
 		time.Sleep(20 * time.Second)
 		partitionMachines(c, founders, c.Machines[3:])
 		for index, founder := range founders {
@@ -60,6 +81,19 @@ func TestRolledBackFoundersRecoverFromMeetingARunningLaterNode(t *testing.T) {
 		c.World.Heal()
 		time.Sleep(90 * time.Second)
 		require.Len(t, c.Exits, 1, "node d must have exited")
+		if isDownInBackup {
+			<-c.Exits
+			c.RestartNode(3)
+			time.Sleep(30 * time.Second)
+			require.Len(t, c.Exits, 1, "node d must not rejoin with its replicas")
+			require.ErrorIs(t, <-c.Exits, bootstrap.ErrUnlistedDirectory)
+			c.StopNode(3)
+			c.Machines[3].Crash()
+			c.Machines[3].WipeDisk()
+			c.Hosts[3] = c.Machines[3].Start()
+			c.RestartNode(3)
+			time.Sleep(30 * time.Second)
+		}
 		require.ElementsMatch(t, stored, listFlows())
 		status := getSimulatedStatus(t, c, 0)
 		require.Equal(t, api.HealthOK, status.Health, status.Problems)

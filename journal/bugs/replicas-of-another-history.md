@@ -6,9 +6,14 @@ Shards stayed without a leader, so records that the founders had sealed meanwhil
 **Cause.** Raft assumes that a term and an index identify an entry, and two histories reuse both. The later node's replicas had newer memberships, which the
 founders adopted. By reading, such a leader can also replace a founder's log, or append to one that only seems to match. So this could lose records.
 
-**Fix.** A shard ignores the messages and probes of a node that the metadata does not list. Shards start only after their node has joined, so that list is
-never empty. A node that has just joined is ignored until the next heartbeat response, and Raft repeats its messages.
+A second route needed no race. If the node was down when the backup was made, both histories listed it. It exited as superseded, which cleared the record of its
+last join, so its next start rejoined with those replicas. One of two runs then had a shard without a leader.
 
-**Not covered.** A node that is a member of both histories, because it was down when the backup was made.
+**Fix.** A shard ignores the messages and probes of a node that is neither a live member nor placed in that shard. Shards start only after their node has joined, so the
+metadata is known. A node that has just joined is ignored until the next heartbeat response, and Raft repeats its messages. And a superseded node forgets its last join only
+if other metadata replicas have superseded it. Otherwise it exits at every start until it is emptied.
 
-**Test.** `TestRolledBackFoundersRecoverFromMeetingARunningLaterNode` now also compares the records from before and after the meeting.
+**Not covered,** and not tested: a node whose process was marked down in the backup, resumed afterwards, and still runs. The old disks have its registration, and take it back.
+
+**Tests.** `TestRolledBackFoundersRecoverFromMeetingARunningLaterNode`, which now also compares the records from before and after the meeting, and
+`TestRolledBackFoundersRecoverFromMeetingANodeThatWasDownInTheirBackup`.

@@ -76,12 +76,20 @@ func (n *Node) StoreExitLocation(cause error) {
 	if removal, isRemoval := errors.AsType[*RemovalError](cause); isRemoval {
 		stored.DivergedFrom = removal.record
 		n.config.storeLocation(stored)
-	} else if n.GetPhase() == phaseJoined &&
-		(errors.Is(cause, ErrOutdatedGroup) || errors.Is(cause, state.ErrSuperseded)) {
-		// The cluster may lack this process's registration, which must not stop the next start.
+	} else if n.GetPhase() == phaseJoined && n.hasMetOtherGroup(cause) {
+		// That group may lack this process's registration, which must not stop the next start.
 		stored.JoinedVersion, stored.ReplacedRunIDs = n.member.GetState().Version, nil
 		n.config.storeLocation(stored)
 	}
+}
+
+// hasMetOtherGroup reports whether cause comes from other metadata replicas than those that have registered this
+// process. If the same replicas lack that registration, they were rolled back, and the directory is unlisted.
+func (n *Node) hasMetOtherGroup(cause error) bool {
+	n.historyMutex.Lock()
+	defer n.historyMutex.Unlock()
+	return errors.Is(cause, ErrOutdatedGroup) || errors.Is(cause, state.ErrSuperseded) &&
+		!slices.Equal(n.history.registered.MetadataGroup.Voters, n.member.GetState().MetadataGroup.Voters)
 }
 
 // storeLocation only logs a failure: with the previous location, the next start repeats the decisions of this one.

@@ -61,7 +61,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		}
 		group, err := s.getLoadedGroup(request.Group)
 		if err == nil && group.placement.excludesNode(request.From.Node) {
-			err = fmt.Errorf("node %q is not a member of the cluster", request.From.Node)
+			err = fmt.Errorf("node %q is neither a live member nor placed in the group", request.From.Node)
 		}
 		if err != nil {
 			reply(nil, err)

@@ -59,8 +59,8 @@ type Placement struct {
 	Desired []Peer
 	// GetOverlap, if set, returns a higher value the more failure domains two nodes share. It must not block.
 	GetOverlap func(first, second model.NodeID) int
-	// IsClusterMember, if set, is false for a node whose messages and probes the group ignores. It must not block.
-	IsClusterMember func(model.NodeID) bool
+	// AcceptsNode, if set, is false for a node whose messages and probes the group ignores. It must not block.
+	AcceptsNode func(model.NodeID) bool
 	// Down lists nodes that must not lead. Such a node may be cut off from new placements, so the other
 	// voters ask it for leadership.
 	Down []model.NodeID
@@ -74,7 +74,7 @@ type Placement struct {
 }
 
 func (p *Placement) excludesNode(node model.NodeID) bool {
-	return p.IsClusterMember != nil && !p.IsClusterMember(node)
+	return p.AcceptsNode != nil && !p.AcceptsNode(node)
 }
 
 // StateMachine is the replicated state of one group. Its methods are called from one goroutine at

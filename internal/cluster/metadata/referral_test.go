@@ -51,7 +51,11 @@ func TestLossOfAZoneCostsTheLeaderFewCopiesOfTheSeals(t *testing.T) {
 		for _, node := range survivors {
 			sentBytes[node] = node.config.Transport.GetSentBytes()
 		}
-		c.crashNodes(slices.DeleteFunc(slices.Clone(c.nodes), isSurvivor)...)
+		for _, node := range slices.DeleteFunc(slices.Clone(c.nodes), isSurvivor) {
+			calls.Go(func() { c.crashNodes(node) })
+		}
+		// The seals then share few publications, like those of a large cluster, which publishes seldom.
+		c.waitUntil("the previous leader is down", func() bool { return !survivors[0].GetState().IsLive(leader.getID()) })
 		for index, writer := range c.nodes {
 			if follower := c.nodes[(index+1)%nodeCount]; !isSurvivor(writer) {
 				calls.Go(func() { follower.sealFullStream(streams[index], totalExtentCount/nodeCount) })
@@ -78,5 +82,9 @@ func TestLossOfAZoneCostsTheLeaderFewCopiesOfTheSeals(t *testing.T) {
 		snapshotSize := int64(len(state.EncodeSnapshot(final)))
 		c.Logf("the busiest node has sent %d bytes, and a snapshot has %d", maxSentBytes, snapshotSize)
 		require.Less(c, maxSentBytes, snapshotSize*int64(len(survivors))*2/3)
+		for _, node := range survivors {
+			calls.Go(node.stop)
+		}
+		calls.Wait()
 	})
 }

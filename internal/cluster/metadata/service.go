@@ -275,10 +275,12 @@ func (s *Service) declarePlacements(state *state.State) {
 	for id, group := range state.IterateGroups {
 		placement := bootstrap.GetPlacement(state, group)
 		placement.Readded = readded
-		// A node that this history does not list may have replicas of another, whose terms and indexes collide with the
-		// shard's. The metadata group must accept every node, because a lagging replica learns the members from it.
+		// A node that this history has not heard from may have replicas of another, whose terms and indexes collide with
+		// the shard's. The metadata group must accept every node, because a lagging replica learns the members from it.
 		if id != consensus.MetadataGroup {
-			placement.IsClusterMember = func(node model.NodeID) bool { return state.Members[node] != nil }
+			placement.AcceptsNode = func(node model.NodeID) bool {
+				return state.IsLive(node) || slices.Contains(group.Desired, node) || slices.Contains(group.Voters, node)
+			}
 		}
 		for _, node := range group.Voters {
 			if member := state.Members[node]; member != nil && member.IsDown {
