@@ -151,7 +151,7 @@ func TestRuleKeepsItsLimitOfEachSecondOverAllReportsAndATraceIsStoredOnce(t *tes
 		f := startFixture(t, 1, newPipeline(1, traces))
 		f.addKeepRules(7, 100)
 		require.True(t, f.pinTrace(traces[59]))
-		for f.reported < origin+bucket {
+		for f.reported < traces[59].Start {
 			f.reportMatches(0b11)
 			f.RestartReplicas()
 		}
