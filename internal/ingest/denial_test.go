@@ -40,6 +40,8 @@ func countDeniedConnections(t *testing.T, contentType string, certificates []tls
 		Authorize: func(string, *tls.ConnectionState, *security.Grant) error { return errors.New("unknown token") },
 		GetLoad:   func() admission.Load { return admission.Load{} },
 		GetTime:   func() model.Time { return model.Time(time.Now().UnixMilli()) },
+		// The default age can end an HTTP connection after 90 s.
+		MaxConnectionAge: time.Hour,
 	}
 	isGRPC := contentType == otlptest.GRPC
 	transport.Protocols.SetHTTP1(!isGRPC)

@@ -8,8 +8,12 @@ import (
 	"flowdedup/internal/platform/bufferpool"
 )
 
-// maxRecordSize is the largest plaintext of a TLS record.
-const maxRecordSize = 16 << 10
+const (
+	// maxRecordSize is the largest plaintext of a TLS record.
+	maxRecordSize = 16 << 10
+	// After maxTurnSize bytes, a connection waits behind the other ready ones. A usual request is read in one turn.
+	maxTurnSize = 1 << 20
+)
 
 // polledConn is a connection of a ReadBatcher. After serveInput, the batcher's workers read it.
 type polledConn struct {
@@ -47,19 +51,25 @@ func (c *polledConn) resumeInput() {
 	c.socket.queueRead()
 }
 
-// readInput is the task of a worker. It makes one system call, so that the connections take turns.
+// readInput is the task of a worker.
 func (c *polledConn) readInput() {
 	buffer := bufferpool.Get(MaxReadSize)
 	defer bufferpool.Put(buffer)
-	input, plaintext := buffer[maxRecordSize:], buffer[:maxRecordSize]
-	input = input[:min(len(input), int(c.owner.readLimit.Load()))]
-	count, readError := c.tryRead(input)
-	isIncomplete, err := c.passPlaintext(input[:count], plaintext)
-	err = cmp.Or(err, readError)
-	if err != nil {
+	var result readResult
+	var err error
+	for hasMore := true; hasMore; hasMore = result.isFull && result.size < maxTurnSize && err == nil {
+		input, plaintext := buffer[maxRecordSize:], buffer[:maxRecordSize]
+		input = input[:min(len(input), int(c.owner.readLimit.Load()))]
+		count, readError := c.tryRead(input)
+		result.size, result.isFull = result.size+count, count > 0 && count == len(input)
+		result.isIncomplete, err = c.passPlaintext(input[:count], plaintext)
+		err = cmp.Or(err, readError)
+	}
+	result.hasFailed = err != nil
+	if result.hasFailed {
 		c.result <- err
 	}
-	c.socket.endRead(readResult{count, count > 0 && count == len(input), isIncomplete, err != nil})
+	c.socket.endRead(result)
 }
 
 // passPlaintext also passes the records that the TLS handshake has read ahead.

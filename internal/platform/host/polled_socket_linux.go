@@ -106,7 +106,7 @@ func (s *polledSocket) queueRead() {
 	}
 }
 
-// readResult describes one read of a worker. isIncomplete is that of InputHandler.
+// readResult describes one turn of a worker. isIncomplete is that of InputHandler.
 type readResult struct {
 	size                            int
 	isFull, isIncomplete, hasFailed bool

@@ -5,12 +5,18 @@
 package workerpool
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/platform/callstack"
 )
+
+// A goroutine that a worker wakes, such as the next holder of a lock, waits for the worker's processor. An idle one takes
+// it only after a sleep, which the timer slack extends to 1 ms. So with minYieldingProcessors, workers yield before each
+// task. With fewer, the load is light and waking another thread costs more (journal/request-loop.md).
+const minYieldingProcessors = 4
 
 // Pool is safe for concurrent use.
 type Pool[Task any] struct {
@@ -81,6 +87,9 @@ func (p *Pool[Task]) runWorker() {
 		callstack.Grow()
 	}
 	for hasTask {
+		if runtime.GOMAXPROCS(0) >= minYieldingProcessors {
+			runtime.Gosched()
+		}
 		p.runTask(task)
 		task, hasTask = p.takeTask(false)
 	}
