@@ -2,9 +2,38 @@ package node
 
 import (
 	"net"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"flowdedup/internal/ingest/agentapi"
 )
+
+// A TLS handshake takes up to 1 ms of CPU time, so maxHandshakeRate for each core and second leaves over half of that time
+// to the connected clients.
+const (
+	maxHandshakeRate  = 400
+	maxHandshakeBurst = 64
+)
+
+// pacedListener leaves the connections beyond its rate in the kernel's queue, where they cost nothing.
+type pacedListener struct {
+	net.Listener
+	limiter *rate.Limiter
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	time.Sleep(l.limiter.Reserve().Delay())
+	return l.Listener.Accept()
+}
+
+// paceHandshakes keeps a fleet that connects at once from overloading the node.
+func (n *Node) paceHandshakes(listener net.Listener) net.Listener {
+	if n.Guard == nil {
+		return listener
+	}
+	return pacedListener{listener, rate.NewLimiter(rate.Limit(maxHandshakeRate*n.Gate.GetCoreCount()), maxHandshakeBurst)}
+}
 
 // describeForAgents returns this node with its OTLP/gRPC address. For a listener on every interface, that has the host
 // of the peer address.

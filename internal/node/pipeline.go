@@ -157,7 +157,7 @@ func (p *pipeline) openOTLPListeners() (grpcListener, httpListener net.Listener,
 	if err != nil {
 		return nil, nil, err
 	}
-	return n.wrapListener(p.batcher.WrapListener(grpcListener), "h2"),
+	return n.wrapListener(n.paceHandshakes(p.batcher.WrapListener(grpcListener)), "h2"),
 		n.wrapListener(p.batcher.WrapListener(httpListener), "http/1.1"), nil
 }
 

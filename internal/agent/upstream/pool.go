@@ -123,7 +123,8 @@ func (p *Pool) Run(ctx context.Context) {
 type Status struct {
 	Zone string
 	// Primary is zero without a connection.
-	Primary agentapi.Node
+	Primary         agentapi.Node
+	ConnectionCount int
 	// AttemptCount counts the finished attempts.
 	AttemptCount int64
 	// CopyCount counts those that may have been saved, apart from one for each request.
@@ -137,6 +138,11 @@ func (p *Pool) GetStatus() Status {
 	status := Status{Zone: p.config.Zone, AttemptCount: p.attemptCount, CopyCount: p.copyCount.Load()}
 	if c := p.findConnection(); c != nil {
 		status.Primary = c.topology.Self
+	}
+	for _, c := range p.connections {
+		if c != nil {
+			status.ConnectionCount++
+		}
 	}
 	return status
 }

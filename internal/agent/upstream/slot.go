@@ -23,6 +23,8 @@ const (
 	// The timeout of a dial and its first probe doubles with each failure of the target.
 	firstDialTimeout = time.Second
 	maxDialTimeout   = 8 * time.Second
+	// soleTargetDialTimeout covers a full queue of connections at a node with one core.
+	soleTargetDialTimeout = 20 * time.Second
 
 	// A target is skipped after a failure, for a time that doubles up to a limit. The limit depends on whether the slot
 	// has a connection, only the other slot has one, or neither does.
@@ -206,7 +208,10 @@ func (s *slot) installConnection(c *connection) error {
 // getDialTimeout is short only if the slot needs a connection and has another target. A node that is busy with the
 // handshakes of a whole fleet would never finish them if the agents gave up and began again. It requires Pool.mutex.
 func (s *slot) getDialTimeout(candidate target, candidateCount int) time.Duration {
-	if current := s.pool.connections[s.index]; candidateCount == 1 || current != nil && current.isUsable() {
+	switch current := s.pool.connections[s.index]; {
+	case candidateCount == 1:
+		return soleTargetDialTimeout
+	case current != nil && current.isUsable():
 		return maxDialTimeout
 	}
 	return getBackoff(firstDialTimeout, s.pool.failures[candidate.getKey()].count, maxDialTimeout)

@@ -23,6 +23,7 @@ import (
 
 const (
 	connectionTimeout = time.Minute
+	standbyTimeout    = 10 * time.Second
 	pollInterval      = 10 * time.Millisecond
 )
 
@@ -53,7 +54,7 @@ func (f *Fleet) Configure(load *loadgen.Config, credentials *credential.ClientFl
 	return nil
 }
 
-// startAgents returns once every agent has a connection.
+// startAgents returns once every agent has its connections.
 func (f *Fleet) startAgents(ctx context.Context, config agent.Config, agentCount int) (loadgen.Sender, func(), error) {
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
@@ -62,6 +63,7 @@ func (f *Fleet) startAgents(ctx context.Context, config agent.Config, agentCount
 		running.Wait()
 	}
 	agents := make([]agent.Embedded, agentCount)
+	f.agents = agents
 	for index := range agents {
 		if len(f.Zones) > 0 {
 			config.Zone = f.Zones[index%len(f.Zones)]
@@ -79,7 +81,14 @@ func (f *Fleet) startAgents(ctx context.Context, config agent.Config, agentCount
 			}
 		}
 	}
-	f.agents = agents
+	// The handshakes of the standbys would delay the first requests. An agent that reaches only one node has none.
+	for _, embedded := range agents {
+		for deadline := time.Now().Add(standbyTimeout); embedded.GetStatus().ConnectionCount < 2; time.Sleep(pollInterval) {
+			if time.Now().After(deadline) || ctx.Err() != nil {
+				return f, stop, nil
+			}
+		}
+	}
 	return f, stop, nil
 }
 
