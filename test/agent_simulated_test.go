@@ -36,9 +36,13 @@ type simulatedAgent struct {
 }
 
 func startSimulatedAgent(t *testing.T, c *simcluster.Cluster, config agent.Config) *simulatedAgent {
-	config.Endpoints, config.OTLPHTTP = []string{"a:4317"}, "agent:4318"
-	network := c.World.GetMachine("application").Start().Network
-	a := &simulatedAgent{t: t, machine: c.World.GetMachine("agent"), config: config}
+	return startAgentOnMachine(t, c, "agent", config)
+}
+
+func startAgentOnMachine(t *testing.T, c *simcluster.Cluster, name string, config agent.Config) *simulatedAgent {
+	config.Endpoints, config.OTLPHTTP = []string{"a:4317"}, name+":4318"
+	network := c.World.GetMachine("application of " + name).Start().Network
+	a := &simulatedAgent{t: t, machine: c.World.GetMachine(name), config: config}
 	a.client = &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -65,12 +69,16 @@ func (a *simulatedAgent) start() {
 
 // postSpan sends a flow of its own for each number, and returns the response with its virtual latency.
 func (a *simulatedAgent) postSpan(service string, number, size int) (harness.Answer, time.Duration) {
-	body, _ := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(harness.Span{
+	return a.postSpans(harness.Span{
 		Trace: harness.NewTraceID(number), Service: service, Name: fmt.Sprint(number),
 		Attributes: map[string]any{"body": strings.Repeat("x", size)},
-	}))
+	})
+}
+
+func (a *simulatedAgent) postSpans(spans ...harness.Span) (harness.Answer, time.Duration) {
+	body, _ := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(spans...))
 	start := time.Now()
-	response, err := a.client.Post("http://agent:4318/v1/traces", "application/x-protobuf", bytes.NewReader(body))
+	response, err := a.client.Post("http://"+a.config.OTLPHTTP+"/v1/traces", "application/x-protobuf", bytes.NewReader(body))
 	if err != nil {
 		return harness.Answer{Body: err.Error()}, time.Since(start)
 	}
@@ -149,6 +157,7 @@ func TestAgentWithAFullDiskDeliversExactlyWhatItAcknowledged(t *testing.T) {
 		a := startSimulatedAgent(t, c, agent.Config{SpoolDirectory: "/spool", SpoolSize: 1 << 30})
 		a.machine.SetDiskCapacity(8 << 10)
 		c.StopNodes()
+		stoppedAt := time.Now()
 		var expected []string
 		for number := range 100 {
 			answer, _ := a.postSpan("shop", number, number)
@@ -169,6 +178,7 @@ func TestAgentWithAFullDiskDeliversExactlyWhatItAcknowledged(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		answer, _ := a.postSpan("shop", 100, 0)
 		require.NotEmpty(t, answer.Header.Get("flowdedup-arrival-ms"), answer.Body)
+		time.Sleep(2 * time.Since(stoppedAt)) // The replay takes twice the time of the outage.
 		require.ElementsMatch(t, append(expected, "100"), listStoredNames(c))
 	})
 }

@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.SpoolDirectory != "" {
 		a.spool, err = spool.Open(spool.Config{
 			Host: config.Host, Directory: config.SpoolDirectory, MaxSize: config.SpoolSize,
-			Logger: a.config.Logger, Metrics: a.config.Metrics,
+			GetReplayDelay: a.pool.GetReplayDelay, Logger: a.config.Logger, Metrics: a.config.Metrics,
 		})
 		if err != nil {
 			return err

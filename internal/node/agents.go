@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/platform/host"
 )
 
 // A TLS handshake takes up to 1 ms of CPU time, so maxHandshakeRate for each core and second leaves over half of that time
@@ -24,7 +25,17 @@ type pacedListener struct {
 
 func (l pacedListener) Accept() (net.Conn, error) {
 	time.Sleep(l.limiter.Reserve().Delay())
-	return l.Listener.Accept()
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		// With a long queue, every handshake would otherwise be for a client that has given up.
+		if monitored := host.GetMonitoredConn(conn); monitored == nil || !monitored.IsClosedByPeer() {
+			return conn, nil
+		}
+		_ = conn.Close()
+	}
 }
 
 // paceHandshakes keeps a fleet that connects at once from overloading the node.

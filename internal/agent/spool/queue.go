@@ -104,7 +104,6 @@ func (s *Spool) finishEntry(taken entry, outcome ReplayOutcome) {
 	defer s.mutex.Unlock()
 	key := taken.getQueueKey()
 	q := s.queues[key]
-	q.activeCount--
 	q.isBlocked = outcome == Deferred
 	if outcome == Delivered {
 		s.entryCount.Add(-1)
@@ -114,6 +113,26 @@ func (s *Spool) finishEntry(taken entry, outcome ReplayOutcome) {
 		taken.hasFailed = outcome == Failed
 		s.pauseQueue(s.enqueueEntry(taken))
 	}
+	s.endReplay(key)
+}
+
+// postponeEntry replaces finishEntry for a file that is due after delay. Only a working cluster gives such an answer.
+func (s *Spool) postponeEntry(taken entry, delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queues[taken.getQueueKey()].isBlocked = false
+	s.endReplay(taken.getQueueKey())
+	time.AfterFunc(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.listIfReady(s.enqueueEntry(taken))
+	})
+}
+
+// endReplay requires mutex.
+func (s *Spool) endReplay(key queueKey) {
+	q := s.queues[key]
+	q.activeCount--
 	if len(q.entries) == 0 && q.activeCount == 0 {
 		delete(s.queues, key)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
@@ -43,10 +44,14 @@ func (s *Spool) Replay(ctx context.Context, deliver func(ctx context.Context, re
 		if err != nil || memory.Acquire(ctx, getWeight(taken.size)) != nil {
 			return
 		}
-		payload, requestSize, err := s.readPayload(taken)
+		payload, requestSize, delay, err := s.readPayload(taken)
 		memory.Release(getWeight(taken.size))
 		if err != nil {
 			s.finishEntry(taken, s.classifyReadError(taken, err))
+			continue
+		}
+		if delay > 0 {
+			s.postponeEntry(taken, delay)
 			continue
 		}
 		weight := getWeight(int64(requestSize))
@@ -69,17 +74,22 @@ func (s *Spool) Replay(ctx context.Context, deliver func(ctx context.Context, re
 	}
 }
 
-func (s *Spool) readPayload(taken entry) (payload []byte, requestSize int, err error) {
+// readPayload also returns the time until the file is due.
+func (s *Spool) readPayload(taken entry) (payload []byte, requestSize int, delay time.Duration, err error) {
 	file, err := s.config.Host.Disk.Open(s.getPath(taken))
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
 	defer file.Close()
 	data := bytes.NewBuffer(make([]byte, 0, taken.size+bytes.MinRead))
 	if _, err := data.ReadFrom(file); err != nil {
-		return nil, 0, err
+		return nil, 0, 0, err
 	}
-	return verifyFile(data.Bytes())
+	if _, receivedAt, _, err := decodeHeader(data.Bytes()); err == nil && s.config.GetReplayDelay != nil {
+		delay = s.config.GetReplayDelay(s.config.Host.Clock.GetWallTime().Sub(receivedAt))
+	}
+	payload, requestSize, err = verifyFile(data.Bytes())
+	return payload, requestSize, delay, err
 }
 
 func (s *Spool) classifyReadError(taken entry, err error) ReplayOutcome {

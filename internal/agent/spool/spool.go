@@ -41,8 +41,10 @@ type Config struct {
 	Directory string
 	// MaxSize bounds the bytes of all files.
 	MaxSize int64
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// GetReplayDelay, unless nil, returns the time until a file of the given age is due.
+	GetReplayDelay func(age time.Duration) time.Duration
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Spool is an open spool directory. It is safe for concurrent use.

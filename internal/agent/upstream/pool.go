@@ -147,6 +147,18 @@ func (p *Pool) GetStatus() Status {
 	return status
 }
 
+// GetReplayDelay returns the time until a request that was spooled age ago is due.
+func (p *Pool) GetReplayDelay(age time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c := p.findConnection()
+	if c == nil {
+		return 0
+	}
+	now := c.estimateClock()
+	return c.topology.Replay.GetDueTime(now.Add(-max(age, 0))).Sub(now)
+}
+
 // CheckReadiness returns nil while a connected node accepts spans.
 func (p *Pool) CheckReadiness() error {
 	p.mutex.Lock()

@@ -61,6 +61,7 @@ type Topology struct {
 	// FrameVersion is that of the frames that the node takes, or zero. TagKeys then has the cluster's current ones.
 	FrameVersion int
 	TagKeys      []string
+	Replay       Replay
 }
 
 // Node is a member of the cluster.

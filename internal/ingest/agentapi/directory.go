@@ -176,7 +176,7 @@ func (d *Directory) GetTopology(request TopologyRequest) Topology {
 	topology := Topology{
 		ClusterID: current.ClusterID, Time: d.config.View.GetTime(), Window: current.Settings.Window, Self: d.config.Self,
 		IsAvailable: d.config.IsAccepting() && isAvailable(current, d.config.Self.ID),
-		Nodes:       d.balance.Load().drawNodes(request.Zone),
+		Nodes:       d.balance.Load().drawNodes(request.Zone), Replay: getReplay(current),
 	}
 	if offersFrames(current) {
 		topology.FrameVersion, topology.TagKeys = frame.Version, current.Identity.GetRules(topology.Time).TagKeys
