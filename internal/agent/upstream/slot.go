@@ -82,7 +82,7 @@ func (s *slot) run(ctx context.Context) {
 			s.prefersEndpoints = s.prefersEndpoints && !candidate.isLearned
 			failureCount = 0
 		}
-		_ = host.Sleep(ctx, addJitter(getBackoff(firstDialPause, failureCount, maxDialPause)))
+		_ = host.Sleep(ctx, addJitter(getBackoff(firstDialPause, failureCount, s.getMaxDialPause())))
 	}
 }
 
@@ -141,6 +141,14 @@ func (s *slot) getRank() int {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
 	return s.pool.rankConnection(s.index, s.pool.connections[s.index])
+}
+
+// getMaxDialPause is long while the other slot can send, and can also replace its own connection.
+func (s *slot) getMaxDialPause() time.Duration {
+	if s.pool.CheckReadiness() == nil {
+		return maxEmptySlotBackoff
+	}
+	return maxDialPause
 }
 
 // getMaxBackoff requires Pool.mutex.
