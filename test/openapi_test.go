@@ -45,7 +45,8 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 
 	record := runJSONInspection[api.Record](t, cluster, "flows", "--errors", "--bucket", api.FormatTime(bucket.Start))
 	placeholders := strings.NewReplacer("keep/traces/{trace_id}", "keep/traces/"+subset.Trace.String(),
-		"keep/traces?", "keep/traces?rule=all&include=traces&", "{start}", api.FormatTime(bucket.Start),
+		"keep/traces?", "keep/traces?rule=all&include=traces&", "search?", "search?q=%7B%7D&",
+		"{start}", api.FormatTime(bucket.Start),
 		"{fingerprint}", record.Fingerprint.String(), "{trace_id}", record.TraceID.String())
 	for path, item := range description.Paths.Map() {
 		if item.Get == nil {

@@ -26,6 +26,7 @@ import (
 	"flowdedup/internal/query/analysis"
 	"flowdedup/internal/query/jaeger"
 	"flowdedup/internal/query/records"
+	"flowdedup/internal/query/search"
 )
 
 // Node is one process of a cluster member.
@@ -139,6 +140,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	})
 	records.RegisterRoutes(n.queries)
 	analysis.RegisterRoutes(n.queries)
+	search.RegisterRoutes(n.queries)
 	jaeger.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{
 		Node: n.ID, Metadata: n.metadata, Commands: n.metadata.Admin, Bootstrap: n.metadata.Bootstrap,

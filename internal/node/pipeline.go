@@ -17,6 +17,7 @@ import (
 	"flowdedup/internal/query/export"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/search"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/stream/orphan"
 )
@@ -65,6 +66,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads,
 		ReadPool: n.reads.Shards, Metrics: n.Metrics,
 	})
+	search.Serve(p.registry)
 	p.batcher = host.NewReadBatcher()
 	n.startComponent("read batcher", p.batcher.Run)
 	if err := p.startStreams(); err != nil {

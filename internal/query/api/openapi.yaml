@@ -261,6 +261,21 @@ paths:
           description: The rule, with its end.
           content: {application/json: {schema: {$ref: "#/components/schemas/KeepRule"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/search:
+    get:
+      operationId: searchTraces
+      summary: List the stored traces that have a span which matches a filter.
+      parameters:
+        - {name: q, in: query, required: true, description: "A span filter, such as { status = error }.", schema: {type: string}}
+        - {name: from, in: query, description: The earliest window start., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, description: The end of the window starts., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: after, in: query, description: The next of the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: One page, the newest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SearchResult"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/keep/traces:
     get:
       operationId: listKeptTraces
@@ -658,6 +673,25 @@ components:
         shifted: {type: array, items: {$ref: "#/components/schemas/ShiftedFlow"}}
         surge_count: {type: integer}
         surges: {type: array, items: {$ref: "#/components/schemas/SurgedFlow"}}
+    SearchResult:
+      type: object
+      required: [traces, next]
+      properties:
+        next: {type: string, description: Empty on the last page.}
+        traces:
+          type: array
+          items:
+            type: object
+            description: Without a root, the span that starts first stands for it.
+            required: [trace_id, role, window_start, root_service, root_name, duration_seconds, span_count]
+            properties:
+              trace_id: {$ref: "#/components/schemas/ID"}
+              role: {type: string, enum: [representative, kept, linked], description: The first that applies.}
+              window_start: {$ref: "#/components/schemas/Time"}
+              root_service: {type: string}
+              root_name: {type: string}
+              duration_seconds: {type: number, nullable: true}
+              span_count: {type: integer}
     SurgedFlow:
       type: object
       description: A known flow whose failing traces are a larger share of its root operation than in the baseline.

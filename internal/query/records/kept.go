@@ -3,11 +3,8 @@ package records
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"flowdedup/internal/platform/model"
@@ -28,20 +25,12 @@ var keptDetails = map[string]registry.Detail{
 	"": registry.WithoutCounts, "members": registry.WithMembers, "traces": registry.WithTraces,
 }
 
-func parseKeptPosition(text string) (position model.TraceKey, err error) {
-	startText, idText, _ := strings.Cut(text, "-")
-	start, err := strconv.ParseUint(startText, 10, 62)
-	position.Start = model.Time(start)
-	return position, cmp.Or(err, position.ID.UnmarshalText([]byte(idText)))
-}
-
 // streamKeptTraces writes an api.KeptTraceList.
 func (r *Reader) streamKeptTraces(ctx context.Context, output *query.ResponseStream) error {
 	p := r.Parameters
 	starts, limit := p.GetTimeRange("", model.TimeRange{To: query.MaxTime}), p.GetLimit(defaultKeptLimit, maxKeptLimit)
 	selection := registry.KeptQuery{Label: p.GetText("rule"), From: starts.From, Limit: limit + 1}
-	selection.Before.Start = starts.To
-	selection.Before = query.ParseParameter(p, "after", selection.Before, "a value of next", parseKeptPosition)
+	selection.Before = GetPageEnd(p, starts.To)
 	detail, isKnown := keptDetails[p.GetText("include")]
 	if !isKnown {
 		p.RejectRequest("include %.80q is neither members nor traces", p.GetText("include"))
@@ -56,10 +45,7 @@ func (r *Reader) streamKeptTraces(ctx context.Context, output *query.ResponseStr
 	if err != nil {
 		return err
 	}
-	next := ""
-	if len(traces) > limit {
-		traces, next = traces[:limit], fmt.Sprintf("%d-%s", traces[limit-1].Start, traces[limit-1].ID)
-	}
+	traces, next := CutPage(traces, limit)
 	output.AppendText(`{"traces":[`)
 	defer output.AppendText(`],"next":"` + next + `"}`)
 	for batch := range slices.Chunk(traces, keptBatchSize) {

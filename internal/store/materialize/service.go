@@ -32,6 +32,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/search"
 	"flowdedup/internal/store/subset"
 	"flowdedup/internal/stream"
 )
@@ -204,6 +205,9 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("links", w.runLinks)
 	startWorker("shape index", w.runShapeIndex)
 	startWorker("novelty", w.runNovelty)
+	startWorker("search index", func(ctx context.Context) error {
+		return search.RunIndexer(ctx, w.shard, w.config.Metadata)
+	})
 	startWorker("late marks", w.runLateMarks)
 	startWorker("merges", w.shard.RunMerges)
 	startWorker("retention", w.runRetention)

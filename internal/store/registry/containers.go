@@ -39,11 +39,15 @@ func (s *Snapshot) visitShapes(headers []*Header, visit func(index int, flow *sh
 
 // visitRepresentative passes the parts of header's representative to visit.
 func (s *Snapshot) visitRepresentative(header *Header, visit func(part []byte) error) {
-	trace := otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
-		data, totalSize := s.readPart(header.location, offset)
+	s.recordError(s.openTrace(header.location).VisitParts(maxInlineTraceSize, visit))
+}
+
+// openTrace returns a trace that reads location in parts.
+func (s *Snapshot) openTrace(location Location) otlp.StoredTrace {
+	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		data, totalSize := s.readPart(location, offset)
 		return data, totalSize, s.err
 	}}
-	s.recordError(trace.VisitParts(maxInlineTraceSize, visit))
 }
 
 func omitsUnnamedServices(flow *shape.Shape) bool {

@@ -34,6 +34,7 @@ const (
 	judgeCommand
 	pinCommand
 	pinLateCommand
+	searchSegmentCommand
 	commandKindEnd
 )
 

@@ -39,6 +39,7 @@ const (
 	unfinishedPackTable table = 'P'
 	firstRecordTable    table = 'F'
 	lateSumTable        table = 'z'
+	searchTable         table = 'S'
 	keptLabelTable      table = 'K'
 	pinnedLateTable     table = 'L'
 	ruleCountsTable     table = 'R'

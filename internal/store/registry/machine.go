@@ -91,6 +91,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.registerPacks)
 	case judgeCommand:
 		result = applyBody(m, body, m.applyJudgement)
+	case searchSegmentCommand:
+		result = applyBody(m, body, m.addSearchSegment)
 	case pinCommand:
 		result = applyBody(m, body, m.pinTrace)
 	case pinLateCommand:

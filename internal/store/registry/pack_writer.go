@@ -23,7 +23,9 @@ type blockBuffer struct {
 	current consensus.AttachedRows
 }
 
-func (b *blockBuffer) addBlock(id blockID, compressed []byte) {
+func (b *blockBuffer) addContent(id blockID, content []byte) {
+	compressed := s2.Encode(bufferpool.Get(s2.MaxEncodedLen(len(content))), content)
+	defer bufferpool.Put(compressed)
 	// The margin for the key and the sizes keeps the rows within a pooled buffer of maxRowsSize.
 	const margin = 64
 	if b.current.GetSize()+len(compressed)+margin > maxRowsSize {
@@ -105,9 +107,7 @@ func (p *packWriter) writeBytes(data []byte) {
 
 func (p *packWriter) finishBlock() {
 	if len(p.pending) > 0 {
-		compressed := s2.Encode(bufferpool.Get(s2.MaxEncodedLen(len(p.pending))), p.pending)
-		p.blocks.addBlock(p.block, compressed)
-		bufferpool.Put(compressed)
+		p.blocks.addContent(p.block, p.pending)
 		bufferpool.Put(p.pending)
 		p.pending = nil
 		p.block.index++

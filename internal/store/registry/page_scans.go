@@ -18,8 +18,8 @@ const (
 	shapeBatchSize   = 256 << 10
 )
 
-// isPastDeadline reports whether a page must end after its current batch.
-func (s *Snapshot) isPastDeadline() bool {
+// IsPastDeadline reports whether a page must end after its current batch.
+func (s *Snapshot) IsPastDeadline() bool {
 	return s.err != nil || !s.pageDeadline.IsZero() && time.Now().After(s.pageDeadline)
 }
 

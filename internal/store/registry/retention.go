@@ -47,6 +47,7 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 		m.deleteRows(pinnedLateTable, model.TimeRange{From: previous, To: before})
 		m.expireKeptLabels()
 		m.expireSegments()
+		m.expireSearchSegments()
 		// The groups of retained buckets may share the traces of the preceding lookback.
 		sharedFrom := before.Add(-m.settings.Lookback)
 		m.batch.DeleteAttachedRows(newKey(blockTable), newKey(blockTable).addTime(sharedFrom))

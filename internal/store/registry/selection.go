@@ -142,7 +142,7 @@ func (s *Snapshot) listTopRecords(rows scan) page[*Record] {
 			top.addRecord(record)
 		}
 		count += len(batch.records)
-		if s.isPastDeadline() {
+		if s.IsPastDeadline() {
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 const (
@@ -21,6 +22,29 @@ const (
 // newReadMethod returns a method whose handler stops when its caller has gone.
 func newReadMethod[Argument, Result any](name string) method[Argument, Result] {
 	return method[Argument, Result]{Name: name, Lane: transport.BulkLane, IsCancellable: true}
+}
+
+// Read is a peer method of another package, whose result a shard's leader computes from a snapshot.
+type Read[Argument, Result any] struct {
+	method method[Argument, Result]
+	read   func(*Snapshot, Argument) Result
+}
+
+// NewRead returns the method with the given name. read must keep to about one page of memory.
+func NewRead[Argument, Result any](name string, read func(*Snapshot, Argument) Result) Read[Argument, Result] {
+	return Read[Argument, Result]{method: newReadMethod[Argument, Result](name), read: read}
+}
+
+// Serve registers r with the shards of service.
+func (r Read[Argument, Result]) Serve(service *Service) {
+	handleRead(service, service.transport, r.method, r.read)
+}
+
+// Call returns the result of shard's leader.
+func (r Read[Argument, Result]) Call(
+	ctx context.Context, client *Client, shard model.Shard, argument Argument,
+) (Result, error) {
+	return callShard(ctx, client, r.method, shard, argument)
 }
 
 // handleRead serves a read of up to one page, once the node's read budget has room for it.

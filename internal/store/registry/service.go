@@ -31,13 +31,14 @@ type Config struct {
 // Service is one node's part of the registry. Config.Consensus runs its replicas.
 type Service struct {
 	shards     []*Shard
+	transport  *transport.Transport
 	largeReads notify.Signal
 	readPool   *readbudget.Pool
 }
 
 // New opens every shard's Raft group and registers the peer methods.
 func New(config Config) *Service {
-	s := &Service{largeReads: config.LargeReads, readPool: config.ReadPool}
+	s := &Service{transport: config.Transport, largeReads: config.LargeReads, readPool: config.ReadPool}
 	t, settings := config.Transport, config.Metadata.GetState().Settings
 	for id := range model.Shard(settings.ShardCount) {
 		shard := &Shard{view: config.Metadata, machine: newMachine(id, settings), openedAt: time.Now()}

@@ -9,6 +9,7 @@ import { formatRoute, navigateTo } from "./routes.js";
  * @typedef {object} Field
  * @property {string} name
  * @property {string} label
+ * @property {boolean} [isWide]
  * @property {"number" | "datetime-local"} [type]
  * @property {[value: string, text: string][]} [options] Makes the field a menu.
  * @property {() => Promise<string[]>} [fetchSuggestions] Is called when the field first gains the focus.
@@ -39,7 +40,7 @@ function createControl({ name, type, options, fetchSuggestions }, value) {
 /** @param {string} view @param {Record<string, string>} query @param {Field[]} fields */
 export function createFilterForm(view, query, fields) {
   const form = /** @type {HTMLFormElement} */ (createElement("form.filters",
-    fields.map((field) => createElement("label",
+    fields.map((field) => createElement(field.isWide ? "label.wide" : "label",
       createElement("span.muted.small", field.label), createControl(field, query[field.name] ?? ""))),
     createElement("button", "Apply")));
   form.addEventListener("change", (event) => event.target instanceof HTMLSelectElement && form.requestSubmit());

@@ -12,6 +12,7 @@ import { renderFlows } from "./views/flows.js";
 import { renderKeptTraces } from "./views/keep.js";
 import { renderLateSpans } from "./views/late.js";
 import { renderOverview } from "./views/overview.js";
+import { renderSearch } from "./views/search.js";
 import { renderServices } from "./views/services.js";
 import { renderTrace } from "./views/trace.js";
 
@@ -22,6 +23,7 @@ const views = new Map(Object.entries({
   "#/flow": renderFlow,
   "#/changes": renderChanges,
   "#/trace": renderTrace,
+  "#/search": renderSearch,
   "#/keep": renderKeptTraces,
   "#/services": renderServices,
   "#/late": renderLateSpans,
@@ -59,6 +61,7 @@ const searchForm = document.forms[0];
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
   const text = String(new FormData(searchForm).get("id")).trim();
+  if (text.startsWith("{")) return navigateTo(formatRoute("search", { q: text }));
   const isShortFingerprint = /^[0-9a-f]{8,31}$/i.test(text);
   navigateTo(isShortFingerprint ? formatRoute("flow", { fingerprint: text }) : formatRoute("trace", { id: text }));
 });

@@ -22,6 +22,8 @@
  * @typedef {{count: number, operation_trace_count: number, share: number}} FailureShare
  * @typedef {Flow & {failures: FailureShare, baseline_failures: FailureShare}} SurgedFlow
  * @typedef {Flow & {service_versions: {service: string, version: string}[]}} ChangedFlow
+ * @typedef {{trace_id: string, role: string, window_start: string, root_service: string, root_name: string,
+ *   duration_seconds: number | null, span_count: number}} FoundTrace
  * @typedef {{kind: string, description: string, flow_count: number, trace_count: number, fingerprints: string[]}} Cause
  * @typedef {{from: string, to: string, baseline_from: string, baseline_to: string, final: boolean,
  *   has_sealed_bucket: boolean, new_count: number, vanished_count: number, new: ChangedFlow[],

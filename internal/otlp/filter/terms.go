@@ -1,0 +1,109 @@
+package filter
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"flowdedup/internal/platform/model"
+)
+
+// A term is the hash of a key and a value that satisfy an Equality. Attributes of all scopes share their terms. Search
+// indexes store terms, so their definition is part of docs/formats/registry.md.
+
+func hashTerm(keyHash uint64, v *value) uint64 {
+	switch seed := keyHash + uint64(v.valueType); v.valueType {
+	case stringType:
+		return xxh3.HashSeed(v.text, seed)
+	case floatType:
+		return model.MixBits(model.MixBits(seed) + math.Float64bits(v.float))
+	default:
+		return model.MixBits(model.MixBits(seed) + uint64(v.integer))
+	}
+}
+
+func hashIntrinsic(field Field, v value) uint64 { return hashTerm(uint64(field)<<8, &v) }
+
+// GetTerm returns a term that VisitTerms passes for every trace with a span that satisfies e. There is none for a
+// duration, nor for the default of an intrinsic, which a span need not encode.
+func (e Equality) GetTerm() (term uint64, hasTerm bool) {
+	var literal value
+	switch typed := e.Value.(type) {
+	case string:
+		literal = newString([]byte(typed))
+	case int64:
+		literal = newInteger(typed)
+	case float64:
+		literal = newNumber(typed)
+	case bool:
+		literal.valueType = boolType
+		if typed {
+			literal.integer = 1
+		}
+	}
+	if e.Field <= UnscopedAttribute {
+		return hashTerm(xxh3.HashString(e.Key), &literal), true
+	}
+	return hashIntrinsic(e.Field, literal), e.Field != Duration && (len(literal.text) > 0 || literal.integer != 0)
+}
+
+// VisitTerms passes the terms of a TracesData to visit, with repetitions.
+func VisitTerms(data []byte, visit func(term uint64)) {
+	for resourceSpans := (reader{rest: data}); resourceSpans.findField(tagResourceSpans); {
+		for fields := (reader{rest: resourceSpans.value}); fields.readField(); {
+			switch fields.tag {
+			case tagResource:
+				visitAttributeList(fields.value, tagResourceAttribute, visit)
+			case tagScopeSpans:
+				for spans := (reader{rest: fields.value}); spans.findField(tagSpan); {
+					visitSpanTerms(spans.value, visit)
+				}
+			}
+		}
+	}
+}
+
+func visitSpanTerms(span []byte, visit func(term uint64)) {
+	hashCode := func(field Field, varint []byte) uint64 {
+		code, _ := binary.Uvarint(varint)
+		return hashIntrinsic(field, newInteger(int64(int32(code))))
+	}
+	for fields := (reader{rest: span}); fields.readField(); {
+		switch fields.tag {
+		case tagSpanAttribute:
+			visitAttributeTerms(fields.value, visit)
+		case tagName:
+			visit(hashIntrinsic(Name, newString(fields.value)))
+		case tagKind:
+			visit(hashCode(Kind, fields.value))
+		case tagStatus:
+			for codes := (reader{rest: fields.value}); codes.findField(tagStatusCode); {
+				visit(hashCode(Status, codes.value))
+			}
+		case tagEvent:
+			visitAttributeList(fields.value, tagEventAttribute, visit)
+		}
+	}
+}
+
+func visitAttributeList(message []byte, tag uint64, visit func(term uint64)) {
+	for attributes := (reader{rest: message}); attributes.findField(tag); {
+		visitAttributeTerms(attributes.value, visit)
+	}
+}
+
+func visitAttributeTerms(attribute []byte, visit func(term uint64)) {
+	key, anyValue := splitAttribute(attribute)
+	keyHash := xxh3.Hash(key)
+	scalar, arrayFields := decodeAnyValue(anyValue)
+	if scalar.valueType != otherType {
+		visit(hashTerm(keyHash, &scalar))
+	}
+	for arrays := (reader{rest: arrayFields}); arrays.findField(tagArrayValue); {
+		for elements := (reader{rest: arrays.value}); elements.findField(tagArrayElement); {
+			element, _ := decodeAnyValue(elements.value)
+			visit(hashTerm(keyHash, &element))
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package search
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+)
+
+const (
+	// segmentBatchSize is the number of segments whose pages are read together.
+	segmentBatchSize = 64
+	// traceBatchSize bounds the traces that are read although a newer match makes them needless.
+	traceBatchSize = 64
+	allGroups      = 1<<64 - 1
+)
+
+var errMatched = errors.New("the trace matches")
+
+// scan is the state of one page of a search in one shard.
+type scan struct {
+	*registry.Snapshot
+	Query
+	filter *filter.Filter
+	set    *filter.Set
+	// terms has the equalities of filter that the index answers.
+	terms map[filter.Equality]uint64
+	// matches has the newest ones so far, the newest first.
+	matches []model.TraceKey
+}
+
+func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
+	parsed, err := filter.Parse(request.Query.Filter)
+	if err != nil {
+		return page{Error: err.Error()}
+	}
+	s := &scan{Snapshot: snapshot, Query: request.Query, filter: parsed, set: filter.NewSet(parsed)}
+	s.terms = map[filter.Equality]uint64{}
+	parsed.MayMatch(func(equality filter.Equality) bool {
+		if term, hasTerm := equality.GetTerm(); hasTerm {
+			s.terms[equality] = term
+		}
+		return true
+	})
+	end, indexedEnd := cmp.Or(request.End, snapshot.State.NextSequence), findFirstUnindexed(snapshot)
+	for end > 0 {
+		if end > indexedEnd {
+			first := (end - 1) / segmentLength * segmentLength
+			s.scanTraces(s.ListAddedTraces(first, end), allGroups)
+			end = first
+		} else {
+			end = s.scanSegments(end)
+		}
+		if s.IsPastDeadline() {
+			break
+		}
+	}
+	return page{Matches: s.matches, End: end}
+}
+
+// scanSegments scans some segments before end, and returns the end of those that remain.
+func (s *scan) scanSegments(end uint64) uint64 {
+	segments := s.ListSearchSegments(end, segmentBatchSize)
+	if len(segments) == 0 {
+		return 0
+	}
+	end = segments[len(segments)-1].First
+	segments = slices.DeleteFunc(segments, s.isOutOfRange)
+	for index, groups := range s.selectGroups(segments) {
+		if segment := segments[index]; groups != 0 && !s.isOutOfRange(segment) {
+			s.scanTraces(s.ListAddedTraces(segment.First, segment.End), groups)
+			if s.IsPastDeadline() {
+				return segment.First
+			}
+		}
+	}
+	return end
+}
+
+func (s *scan) isOutOfRange(segment registry.SearchSegment) bool {
+	return segment.Starts.To <= s.Oldest.Start || segment.Starts.From > s.Before.Start
+}
+
+// selectGroups returns the groups of each of segments that can have a match.
+func (s *scan) selectGroups(segments []registry.SearchSegment) []uint64 {
+	groupsByEquality := map[filter.Equality][]uint64{}
+	for equality, term := range s.terms {
+		groups := make([]uint64, len(segments))
+		s.VisitSearchPages(segments, func(pageCount int) int { return selectPage(term, pageCount) },
+			func(index int, page []byte) { groups[index] = findGroups(page, term) })
+		groupsByEquality[equality] = groups
+	}
+	selected := make([]uint64, len(segments))
+	for index := range segments {
+		mayMatch := func(among uint64) bool {
+			return s.filter.MayMatch(func(equality filter.Equality) bool {
+				groups, hasTerm := groupsByEquality[equality]
+				return !hasTerm || groups[index]&among != 0
+			})
+		}
+		selected[index] = segments[index].Unindexed
+		if !mayMatch(allGroups) {
+			continue
+		}
+		for group := uint64(1); group != 0; group <<= 1 {
+			if mayMatch(group) {
+				selected[index] |= group
+			}
+		}
+	}
+	return selected
+}
+
+// scanTraces evaluates the filter on those of a segment's traces that are in groups and in range.
+func (s *scan) scanTraces(traces []model.TraceKey, groups uint64) {
+	var candidates []model.TraceKey
+	for index, trace := range traces {
+		if groups>>(index/groupLength)&1 != 0 && trace.Start != 0 && s.includes(trace) {
+			candidates = append(candidates, trace)
+		}
+	}
+	slices.SortFunc(candidates, CompareNewestFirst)
+	for batch := range slices.Chunk(candidates, traceBatchSize) {
+		if !s.includes(batch[0]) {
+			return
+		}
+		s.VisitTraces(batch, func(index int, trace otlp.StoredTrace) error {
+			err := trace.VisitStoredParts(maxPartSize, s.matchPart)
+			if errors.Is(err, errMatched) {
+				s.matches, err = s.AddMatch(s.matches, batch[index]), nil
+			}
+			return err
+		})
+	}
+}
+
+func (s *scan) matchPart(part []byte) error {
+	if s.set.MatchTraces(part) != 0 {
+		return errMatched
+	}
+	return nil
+}

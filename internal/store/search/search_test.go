@@ -1,0 +1,198 @@
+package search
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/consensus/consensustest"
+	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/registry/registrytest"
+)
+
+const origin, bucket = registrytest.Origin, registrytest.Bucket
+
+// fixture stores representatives in shard 0.
+type fixture struct {
+	registrytest.Cluster
+	t      testing.TB
+	leader *registry.Shard
+	traces map[model.TraceKey][]byte
+}
+
+func startFixture(t testing.TB) *fixture {
+	f, shards := &fixture{t: t, traces: map[model.TraceKey][]byte{}}, map[model.NodeID]*registry.Shard{}
+	f.Start(t, 1, func(instance *consensustest.Instance, service *registry.Service) {
+		Serve(service)
+		shards[instance.Process.Node] = service.ListShards()[0]
+	})
+	f.WaitUntil("the preferred node leads", func() bool { return f.Nodes[0].GetStatus(consensus.GetShardGroup(0)).IsSettled })
+	f.leader = shards[f.Nodes[0].Node]
+	return f
+}
+
+// buildTrace has a unique payment, and one of 50 merchants. Trace 70 has over 4 MiB.
+func (f *fixture) buildTrace(number int) []byte {
+	traces := ptrace.NewTraces()
+	spans := traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans()
+	for index := 0; number == 70 && index < 5; index++ {
+		spans.AppendEmpty().SetName(strings.Repeat("x", 1<<20))
+	}
+	span := spans.AppendEmpty()
+	span.SetName(fmt.Sprint("step", number%3))
+	span.Attributes().PutStr("payment", fmt.Sprint("p", number))
+	span.Attributes().PutInt("merchant", int64(number%50))
+	data, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
+	require.NoError(f.t, err)
+	return data
+}
+
+// storeBucket stores count traces, whose window starts are not in order, and seals the bucket at start.
+func (f *fixture) storeBucket(start model.Time, count int) {
+	ctx, partitions := f.t.Context(), []model.Partition{0, 1}
+	f.Time.Store(int64(start + bucket))
+	report := &model.Report{Partitions: partitions, Range: model.TimeRange{From: start, To: start + registrytest.Interval}}
+	for number := len(f.traces); len(report.Claims) < count; number++ {
+		trace := model.TraceKey{Start: start + model.Time(model.MixBits(uint64(number))%1000)}
+		binary.BigEndian.PutUint64(trace.ID[8:], uint64(number)+1)
+		f.traces[trace] = f.buildTrace(number)
+		claim := model.Claim{Fingerprint: model.Fingerprint(trace.ID), IsComplete: true, Trace: trace, TraceCount: 1}
+		report.Claims = append(report.Claims, claim)
+	}
+	for _, next := range []*model.Report{report, {Partitions: partitions, Range: model.TimeRange{From: origin, To: start + bucket}}} {
+		_, err := f.Client.SubmitReport(ctx, 0, next)
+		require.NoError(f.t, err)
+	}
+	ids, claims := f.listTasks(registry.CompleteClaims)
+	writer := f.leader.NewWriter(start+bucket, ids...)
+	for _, claim := range claims {
+		trace := registry.StoredTrace{TraceKey: claim.Trace, Location: writer.PutTrace(nil, f.traces[claim.Trace])}
+		writer.PutRepresentative(registry.Representative{Record: claim.Record, Trace: trace, IsComplete: true})
+	}
+	require.NoError(f.t, writer.Commit(ctx, registry.Outcome{Finished: ids}))
+	ids, _ = f.listTasks(registry.CompleteRepresentatives)
+	outcome := registry.Outcome{
+		Links: &registry.LinkUpdate{Version: f.GetSummary(0).LinkVersion, Activated: ids, Cursor: start + bucket},
+	}
+	for _, id := range ids {
+		outcome.Finished = append(outcome.Finished, id.GetActivatedID())
+	}
+	require.NoError(f.t, f.leader.NewWriter(start+bucket).Commit(ctx, outcome))
+}
+
+func (f *fixture) listTasks(queue registry.Queue) (ids []registry.TaskID, members []registry.Member) {
+	f.GetSummary(0) // The leader's snapshots then have every earlier command.
+	require.NoError(f.t, f.leader.Read(func(snapshot *registry.Snapshot) {
+		for _, task := range snapshot.ListTasks(queue, 2*origin, 1<<30) {
+			ids, members = append(ids, task.ID), append(members, task.Members...)
+		}
+	}))
+	return ids, members
+}
+
+// runIndexer returns the number of segments once the indexer has caught up.
+func (f *fixture) runIndexer() (segmentCount int) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+	defer cancel()
+	require.ErrorIs(f.t, RunIndexer(ctx, f.leader, f), context.DeadlineExceeded)
+	require.NoError(f.t, f.leader.Read(func(snapshot *registry.Snapshot) {
+		segmentCount = len(snapshot.ListSearchSegments(math.MaxUint64, math.MaxInt))
+	}))
+	return segmentCount
+}
+
+// listMatches reads all pages of query.
+func (f *fixture) listMatches(query Query) (all []model.TraceKey) {
+	for {
+		var matches []model.TraceKey
+		merged := query
+		require.NoError(f.t, VisitMatches(f.t.Context(), f.Client, 0, query, func(page []model.TraceKey) error {
+			for _, trace := range page {
+				matches = merged.AddMatch(matches, trace)
+			}
+			return nil
+		}))
+		if all = append(all, matches...); len(matches) < query.Limit {
+			return all
+		}
+		query.Before = all[len(all)-1]
+	}
+}
+
+func (f *fixture) requireMatches(starts model.TimeRange) {
+	for _, text := range []string{
+		`{}`, `{ span.payment = "p70" }`, `{ .payment = "p2900" || .payment = "p1030" }`, `{ .payment = "none" }`,
+		`{ span.merchant = 7 && name = "step1" }`, `{ span.payment =~ "p1.*7" }`, `{ resource.merchant = 7.0 }`,
+	} {
+		parsed, err := filter.Parse(text)
+		require.NoError(f.t, err)
+		var expected []model.TraceKey
+		set := filter.NewSet(parsed)
+		for trace, data := range f.traces {
+			if starts.Contains(trace.Start) && set.MatchTraces(data) != 0 {
+				expected = append(expected, trace)
+			}
+		}
+		slices.SortFunc(expected, CompareNewestFirst)
+		limit := max(len(expected)/4, 1)
+		query := Query{Filter: text, Oldest: model.TraceKey{Start: starts.From}, Before: model.TraceKey{Start: starts.To}, Limit: limit}
+		require.Equal(f.t, expected, f.listMatches(query), text)
+	}
+}
+
+func TestSearchAgreesWithAScanBeforeAndAfterIndexingAndExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, always := startFixture(t), model.TimeRange{To: math.MaxInt64}
+		f.storeBucket(origin, 1500)
+		require.Equal(t, 1, f.runIndexer())
+		for index := range model.Time(3) {
+			f.storeBucket(origin+(1+index)*bucket, 700)
+		}
+		f.requireMatches(always)
+		require.Equal(t, 3, f.runIndexer())
+		f.requireMatches(always)
+		f.requireMatches(model.TimeRange{From: origin + 300, To: origin + 2*bucket + 500})
+
+		require.NoError(t, f.leader.ExpireBuckets(t.Context(), origin+2*bucket))
+		maps.DeleteFunc(f.traces, func(trace model.TraceKey, _ []byte) bool { return trace.Start < origin+2*bucket })
+		require.Equal(t, 2, f.runIndexer())
+		f.requireMatches(always)
+	})
+}
+
+func TestPagesSelectTheGroupsOfATermAndFewOthers(t *testing.T) {
+	const termCount = 50_000
+	builder := new(pageBuilder)
+	for number := range uint64(termCount) {
+		builder.addTerm(model.MixBits(number), int(number%64))
+	}
+	pages, falseCount := builder.buildPages(), 0
+	for number := range uint64(2 * termCount) {
+		term := model.MixBits(number)
+		groups := findGroups(pages[selectPage(term, len(pages))], term)
+		if number < termCount {
+			require.NotZero(t, groups>>(number%64)&1)
+		} else if groups != 0 {
+			falseCount++
+		}
+	}
+	require.Less(t, falseCount, termCount/200)
+
+	for number := range uint64(maxEntryCount) {
+		builder.addTerm(model.MixBits(number+termCount), 3)
+	}
+	require.EqualValues(t, 1<<3, builder.unindexed)
+}
