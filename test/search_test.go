@@ -5,6 +5,7 @@ package test
 import (
 	"cmp"
 	"net/url"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,20 @@ func TestSearchListsEachStoredTraceOnceWithItsRole(t *testing.T) {
 		}
 	}
 	require.Equal(t, expected, actual)
+
+	// Some shards have more than their share of a page.
+	var steps []harness.Span
+	for number := range 300 {
+		steps = append(steps, harness.Span{Trace: harness.NewTraceID(100 + number), Service: "job", Name: strconv.Itoa(number)})
+	}
+	c.WaitUntilSealed(c.Nodes[0].SendSpans(steps...))
+	for _, limit := range []int{30, 200} {
+		page = runJSONInspection[api.SearchResult](t, c, "search", `{ .service.name = "job" }`, "--limit", strconv.Itoa(limit))
+		require.Len(t, page.Traces, limit)
+		for index, trace := range page.Traces {
+			require.Equal(t, steps[len(steps)-1-index].Trace, trace.TraceID)
+		}
+	}
 
 	_, err := c.Nodes[0].Client.SearchTraces(t.Context(), url.Values{"q": {"{} | count() > 1"}})
 	require.ErrorContains(t, err, "the pipeline operator")

@@ -5,6 +5,7 @@ package search
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/platform/model"
@@ -48,20 +49,55 @@ func (r *reader) getSearchResult(ctx context.Context) (any, error) {
 }
 
 // ListMatches returns the result of selection, the newest first. It fails with status 400 for an invalid filter.
-func ListMatches(ctx context.Context, r *query.Request, selection search.Query) (matches []model.TraceKey, _ error) {
+func ListMatches(ctx context.Context, r *query.Request, selection search.Query) ([]model.TraceKey, error) {
 	if _, err := filter.Parse(selection.Filter); err != nil {
 		return nil, query.NewError(http.StatusBadRequest, "q is not a valid filter: %v", err)
 	}
 	if err := r.State.RequireFormat(model.FormatVersion6, "a search"); err != nil {
 		return nil, query.NewError(http.StatusBadRequest, "%v", err)
 	}
-	source := func(ctx context.Context, shard model.Shard, emit func([]model.TraceKey) error) error {
-		return search.VisitMatches(ctx, r.Registry, shard, selection, emit)
+	// The shards have about equal shares of the result, so each is first asked for little more than that. Only those whose
+	// matches all belong to the result are asked for the rest.
+	shardCount := r.State.Settings.ShardCount
+	merger := &merger{Request: r, result: selection, remaining: slices.Repeat([]search.Query{selection}, shardCount)}
+	err := merger.askShards(ctx, min(selection.Limit, 3*selection.Limit/(2*shardCount)+2))
+	if err == nil {
+		err = merger.askShards(ctx, selection.Limit)
 	}
-	merged := selection
-	err := query.ScanShards(ctx, r, query.UnorderedScan, source, func(trace model.TraceKey) error {
-		matches = merged.AddMatch(matches, trace)
+	return merger.matches, err
+}
+
+// merger merges the matches of the shards.
+type merger struct {
+	*query.Request
+	result  search.Query
+	matches []model.TraceKey
+	// remaining has the query for the further matches of each shard, with a Limit of zero if it has none.
+	remaining []search.Query
+}
+
+// askShards adds up to limit further matches of each shard.
+func (m *merger) askShards(ctx context.Context, limit int) error {
+	oldest := m.result.Oldest
+	source := func(ctx context.Context, shard model.Shard, emit func([]model.TraceKey) error) error {
+		part := &m.remaining[shard]
+		if part.Limit == 0 || part.Before.Compare(oldest) <= 0 {
+			return nil
+		}
+		part.Oldest, part.Limit = oldest, limit
+		matches, err := search.ListMatches(ctx, m.Registry, shard, *part, m.RecordProgress)
+		if err != nil {
+			return err
+		}
+		if len(matches) < limit {
+			part.Limit = 0
+		} else {
+			part.Before = matches[limit-1]
+		}
+		return emit(matches)
+	}
+	return query.ScanShards(ctx, m.Request, query.UnorderedScan, source, func(trace model.TraceKey) error {
+		m.matches = m.result.AddMatch(m.matches, trace)
 		return nil
 	})
-	return matches, err
 }

@@ -136,7 +136,7 @@ func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, tr
 	}
 	for len(locations) > 0 && s.err == nil {
 		var parts []Location
-		for size := 0; len(parts) < len(locations) && size < maxPageSize/8; size += locations[len(parts)-1].size {
+		for size := 0; len(parts) < len(locations) && size < maxPageSize; size += locations[len(parts)-1].size {
 			parts = append(parts, locations[len(parts)].getInlinePart())
 		}
 		for position, data := range s.readDataList(parts) {

@@ -51,28 +51,27 @@ func (q *Query) AddMatch(matches []model.TraceKey, trace model.TraceKey) []model
 	return matches
 }
 
-// Serve lets the shards of service answer VisitMatches.
+// Serve lets the shards of service answer ListMatches.
 func Serve(service *registry.Service) { searchRead.Serve(service) }
 
-// VisitMatches passes pages of matches to visit, which may be empty. Together they include the result of query in shard.
-// It needs model.FormatVersion6.
-func VisitMatches(
-	ctx context.Context, client *registry.Client, shard model.Shard, query Query, visit func([]model.TraceKey) error,
-) error {
-	var matches []model.TraceKey
-	for request := (pageRequest{Query: query}); ; {
+// ListMatches returns the result of query in shard, the newest first. It calls recordProgress after each page, and
+// needs model.FormatVersion6.
+func ListMatches(
+	ctx context.Context, client *registry.Client, shard model.Shard, query Query, recordProgress func(),
+) (matches []model.TraceKey, _ error) {
+	for request := (pageRequest{Query: query}); ; recordProgress() {
 		result, err := searchRead.Call(ctx, client, shard, request)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if result.Error != "" {
-			return errors.New(result.Error)
-		}
-		if err := visit(result.Matches); err != nil || result.End == 0 {
-			return err
+			return nil, errors.New(result.Error)
 		}
 		for _, trace := range result.Matches {
 			matches = request.Query.AddMatch(matches, trace)
+		}
+		if result.End == 0 {
+			return matches, nil
 		}
 		request.End = result.End
 	}

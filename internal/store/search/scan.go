@@ -14,8 +14,9 @@ import (
 const (
 	// segmentBatchSize is the number of segments whose pages are read together.
 	segmentBatchSize = 64
-	// traceBatchSize bounds the traces that are read although a newer match makes them needless.
-	traceBatchSize = 64
+	// A batch of traces shares its blocks, but a match can make the rest of it needless. So batches start small, and
+	// double.
+	firstBatchSize = 16
 	allGroups      = 1<<64 - 1
 )
 
@@ -30,7 +31,8 @@ type scan struct {
 	// terms has the equalities of filter that the index answers.
 	terms map[filter.Equality]uint64
 	// matches has the newest ones so far, the newest first.
-	matches []model.TraceKey
+	matches   []model.TraceKey
+	batchSize int
 }
 
 func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
@@ -39,7 +41,7 @@ func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
 		return page{Error: err.Error()}
 	}
 	s := &scan{Snapshot: snapshot, Query: request.Query, filter: parsed, set: filter.NewSet(parsed)}
-	s.terms = map[filter.Equality]uint64{}
+	s.terms, s.batchSize = map[filter.Equality]uint64{}, firstBatchSize
 	parsed.MayMatch(func(equality filter.Equality) bool {
 		if term, hasTerm := equality.GetTerm(); hasTerm {
 			s.terms[equality] = term
@@ -124,10 +126,9 @@ func (s *scan) scanTraces(traces []model.TraceKey, groups uint64) {
 		}
 	}
 	slices.SortFunc(candidates, CompareNewestFirst)
-	for batch := range slices.Chunk(candidates, traceBatchSize) {
-		if !s.includes(batch[0]) {
-			return
-		}
+	for len(candidates) > 0 && s.includes(candidates[0]) {
+		batch := candidates[:min(len(candidates), s.batchSize)]
+		candidates, s.batchSize = candidates[len(batch):], min(2*s.batchSize, segmentLength)
 		s.VisitTraces(batch, func(index int, trace otlp.StoredTrace) error {
 			err := trace.VisitStoredParts(maxPartSize, s.matchPart)
 			if errors.Is(err, errMatched) {

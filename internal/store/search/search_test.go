@@ -117,15 +117,10 @@ func (f *fixture) runIndexer() (segmentCount int) {
 // listMatches reads all pages of query.
 func (f *fixture) listMatches(query Query) (all []model.TraceKey) {
 	for {
-		var matches []model.TraceKey
-		merged := query
-		require.NoError(f.t, VisitMatches(f.t.Context(), f.Client, 0, query, func(page []model.TraceKey) error {
-			for _, trace := range page {
-				matches = merged.AddMatch(matches, trace)
-			}
-			return nil
-		}))
-		if all = append(all, matches...); len(matches) < query.Limit {
+		matches, err := ListMatches(f.t.Context(), f.Client, 0, query, func() {})
+		require.NoError(f.t, err)
+		all = append(all, matches...)
+		if len(matches) < query.Limit {
 			return all
 		}
 		query.Before = all[len(all)-1]
