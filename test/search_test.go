@@ -44,7 +44,8 @@ func TestSearchListsEachStoredTraceOnceWithItsRole(t *testing.T) {
 	}
 	actual, page := map[model.TraceID]api.TraceRole{}, api.SearchResult{}
 	for isLast := false; !isLast; isLast = page.Next == "" {
-		page = runJSONInspection[api.SearchResult](t, c, "search", `{ span.payment.id > 0 }`, "--limit=2", "--after="+page.Next)
+		page = runJSONInspection[api.SearchResult](t, c, "search", `{ span.payment.id > 0 }`,
+			"--limit=2", "--after="+page.Next)
 		for _, trace := range page.Traces {
 			require.NotContains(t, actual, trace.TraceID)
 			require.Equal(t, []any{"pay", 1, 0.001}, []any{trace.RootName, trace.SpanCount, *trace.DurationSeconds})
@@ -56,11 +57,13 @@ func TestSearchListsEachStoredTraceOnceWithItsRole(t *testing.T) {
 	// Some shards have more than their share of a page.
 	var steps []harness.Span
 	for number := range 300 {
-		steps = append(steps, harness.Span{Trace: harness.NewTraceID(100 + number), Service: "job", Name: strconv.Itoa(number)})
+		id := harness.NewTraceID(100 + number)
+		steps = append(steps, harness.Span{Trace: id, Service: "job", Name: strconv.Itoa(number)})
 	}
 	c.WaitUntilSealed(c.Nodes[0].SendSpans(steps...))
 	for _, limit := range []int{30, 200} {
-		page = runJSONInspection[api.SearchResult](t, c, "search", `{ .service.name = "job" }`, "--limit", strconv.Itoa(limit))
+		page = runJSONInspection[api.SearchResult](t, c, "search", `{ .service.name = "job" }`, "--limit",
+			strconv.Itoa(limit))
 		require.Len(t, page.Traces, limit)
 		for index, trace := range page.Traces {
 			require.Equal(t, steps[len(steps)-1-index].Trace, trace.TraceID)

@@ -62,11 +62,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),
 	}
 	n.queries.SetClients(clients)
-	p.registry = registry.New(registry.Config{
-		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads,
-		ReadPool: n.reads.Shards, Metrics: n.Metrics,
-	})
-	search.Serve(p.registry)
+	p.startRegistry()
 	p.batcher = host.NewReadBatcher()
 	n.startComponent("read batcher", p.batcher.Run)
 	if err := p.startStreams(); err != nil {
@@ -260,4 +256,13 @@ func (p *pipeline) getNodeStatus() state.NodeStatus {
 type commitTracker struct {
 	*clock.Clock
 	*refusals.Recorder
+}
+
+func (p *pipeline) startRegistry() {
+	n := p.node
+	p.registry = registry.New(registry.Config{
+		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads,
+		ReadPool: n.reads.Shards, Metrics: n.Metrics,
+	})
+	search.Serve(p.registry)
 }

@@ -18,8 +18,9 @@ func TestTermsExcludeNoTraceThatMatches(t *testing.T) {
 		g := generator{rand.New(rand.NewPCG(seed, 1))}
 		set, texts, _ := g.drawSet(t)
 		span := slices.Concat(encodeMessage(t, g.drawSpan()), drawElement(g, nil, encodeMessage(t, g.drawSpan())))
-		data := otlptest.MutateEncoding(g.Rand, otlptest.EncodeField(1, otlptest.EncodeField(2, otlptest.EncodeField(2, span)),
-			otlptest.EncodeField(1, encodeMessage(t, &resourcepb.Resource{Attributes: g.drawAttributes()}))), 20)
+		data := otlptest.EncodeField(1, otlptest.EncodeField(2, otlptest.EncodeField(2, span)),
+			otlptest.EncodeField(1, encodeMessage(t, &resourcepb.Resource{Attributes: g.drawAttributes()})))
+		data = otlptest.MutateEncoding(g.Rand, data, 20)
 		terms := map[uint64]bool{}
 		filter.VisitTerms(data, func(term uint64) { terms[term] = true })
 		for index, text := range texts {

@@ -39,7 +39,8 @@ func startFixture(t testing.TB) *fixture {
 		Serve(service)
 		shards[instance.Process.Node] = service.ListShards()[0]
 	})
-	f.WaitUntil("the preferred node leads", func() bool { return f.Nodes[0].GetStatus(consensus.GetShardGroup(0)).IsSettled })
+	group := consensus.GetShardGroup(0)
+	f.WaitUntil("the preferred node leads", func() bool { return f.Nodes[0].GetStatus(group).IsSettled })
 	f.leader = shards[f.Nodes[0].Node]
 	return f
 }
@@ -72,7 +73,8 @@ func (f *fixture) storeBucket(start model.Time, count int) {
 		claim := model.Claim{Fingerprint: model.Fingerprint(trace.ID), IsComplete: true, Trace: trace, TraceCount: 1}
 		report.Claims = append(report.Claims, claim)
 	}
-	for _, next := range []*model.Report{report, {Partitions: partitions, Range: model.TimeRange{From: origin, To: start + bucket}}} {
+	rest := &model.Report{Partitions: partitions, Range: model.TimeRange{From: origin, To: start + bucket}}
+	for _, next := range []*model.Report{report, rest} {
 		_, err := f.Client.SubmitReport(ctx, 0, next)
 		require.NoError(f.t, err)
 	}
@@ -142,8 +144,8 @@ func (f *fixture) requireMatches(starts model.TimeRange) {
 			}
 		}
 		slices.SortFunc(expected, CompareNewestFirst)
-		limit := max(len(expected)/4, 1)
-		query := Query{Filter: text, Oldest: model.TraceKey{Start: starts.From}, Before: model.TraceKey{Start: starts.To}, Limit: limit}
+		query := Query{Filter: text, Limit: max(len(expected)/4, 1)}
+		query.Oldest.Start, query.Before.Start = starts.From, starts.To
 		require.Equal(f.t, expected, f.listMatches(query), text)
 	}
 }

@@ -35,4 +35,10 @@ await runOnPage(async (page) => {
   page.on("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Remove" }).click();
   await getCard(page, "Rules").getByText("None.").waitFor();
-}, {}, { allowsFailedRequests: true });
+}, {
+  await openTab(page, "Search");
+  await submitField(page, /^Filter/, filter);
+  await waitForView(page, "Newest matches", "search");
+  const matches = getCard(page, "Newest matches").locator("tbody tr");
+  assert.match((await matches.allTextContents()).join("|"), new RegExp(`^[^|]*${formatTraceID(2)}kept[^|]*$`));
+}, { allowsFailedRequests: true });
