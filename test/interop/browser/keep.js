@@ -35,7 +35,7 @@ await runOnPage(async (page) => {
   page.on("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Remove" }).click();
   await getCard(page, "Rules").getByText("None.").waitFor();
-}, {
+
   await openTab(page, "Search");
   await submitField(page, /^Filter/, filter);
   await waitForView(page, "Newest matches", "search");
