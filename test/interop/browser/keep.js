@@ -41,4 +41,4 @@ await runOnPage(async (page) => {
   await waitForView(page, "Newest matches", "search");
   const matches = getCard(page, "Newest matches").locator("tbody tr");
   assert.match((await matches.allTextContents()).join("|"), new RegExp(`^[^|]*${formatTraceID(2)}kept[^|]*$`));
-}, { allowsFailedRequests: true });
+}, {}, { allowsFailedRequests: true });
