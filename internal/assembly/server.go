@@ -102,12 +102,16 @@ func (h lookupHandler[Query]) answerQueries(
 	response, w := &lookupResponse{}, &answerWriter{timeRange: request.Range, blocks: new(checkpoint.BlockCache)}
 	defer w.blocks.Release()
 	w.pageSize = min(max(request.PageSize, 1), maxPageSize)
+	prefetchedCount := 0
 	for queryIndex, query := range request.Queries {
 		h.config.Gate.YieldToRequests()
 		index, isAssigned := slices.BinarySearchFunc(partitions, h.getPartition(query, h.settings.PartitionCount),
 			func(p *partition, id model.Partition) int { return int(p.id) - int(id) })
 		if !isAssigned {
 			break
+		}
+		if queryIndex >= prefetchedCount {
+			prefetchedCount += h.prefetchQueries(partitions[index], request.Queries[queryIndex:])
 		}
 		if err := h.answerQuery(ctx, partitions[index], w, query); err != nil {
 			if response.IsReleased = errors.Is(err, ErrReleased); !response.IsReleased && !errors.Is(err, errBehind) {

@@ -1,7 +1,5 @@
 # A hub delays the earlier buckets of a backlog
 
-This bug is open for a hub that is already stored. See "Later".
-
 **Found by** a developer, with simulation seed 52009738 on 2c24cde. Three buckets were not sealed 121 to 127 s after their end.
 
 **Cause.** The seed has a hub, up to 15 ms of latency and small limits, with which a lookup admits 8 links. Its 40 s of load take 157 s of link work, in about
@@ -25,3 +23,7 @@ bucket's hub has 30,000 sources, and meets it with 100. With 1 s for each call i
 then traverse a hub once for each bucket of the backlog, which the lookup cache shares up to its size. The tasks for a stored hub's new sources still have the start of
 the whole step as their anchor, so `TestStoredHubDelaysNoBucketBeforeItsSources` is an expected failure. A step for each bucket would fix it, but a long step is
 what lets a shard catch up, as the table shows.
+
+**Fix for a stored hub.** The step stays long, but its targets are scanned by bucket, and a task's anchor is in the first bucket that has a source. Representatives
+of an earlier bucket are traversed before such tasks. Scanning the buckets one after the other still missed the test's deadline, at 14 s each, so four are read together.
+Link tasks of different buckets still run in one traversal, because a group's direct links must come first. So a bucket that has link tasks of its own can wait for the hub.

@@ -82,7 +82,7 @@ func (t *traversal) loadGroups(snapshot *registry.Snapshot, records []registry.R
 func (t *traversal) visitEdges(ctx context.Context, queue registry.Queue, edges []edgeSet) error {
 	for visitIndex, neighborIndex := 0, 0; len(edges) > 0; {
 		err := t.lease.Read(func(snapshot *registry.Snapshot) {
-			for t.prepareEdges(ctx, snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {
+			for t.prepareEdges(snapshot, edges); len(edges) > 0 && !t.isPlanFull(); {
 				n, neighbors := edges[0].node, edges[0].neighbors
 				neighborIndex += t.admitNeighbors(snapshot, queue, n.trace, n.visits[visitIndex], neighbors[neighborIndex:])
 				if neighborIndex == len(neighbors) {

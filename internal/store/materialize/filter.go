@@ -1,8 +1,6 @@
 package materialize
 
 import (
-	"context"
-
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/platform/model"
@@ -11,43 +9,65 @@ import (
 )
 
 const (
-	maxFilterIDs = 16 << 20 // 32 MiB
+	// minFilterLimit is the number of IDs, of two bytes each, that a filter may hold under any memory budget.
+	minFilterLimit = 16 << 20
 	// scansPerLookup is about how many members a build scans in the time of one index lookup.
 	scansPerLookup = 128
 )
 
-// memberFilter is a Bloom filter of the trace IDs in a shard's groups. A false positive costs
-// one index lookup. It is built only once such lookups have cost as much as a build, so a shard
-// without links never builds it. It is built again, without the expired IDs, when it has doubled.
+// memberFilter is a Bloom filter of the trace IDs in a shard's groups. A false positive costs one index lookup, and
+// pays for as much work on a build. So a shard without links never builds it, and no build delays the worker for long.
+// It is built again, without the expired IDs, when it has doubled.
 type memberFilter struct {
-	// hashes is nil until the first build. The filter then matches every ID.
-	hashes             segment.Filter
-	idCount, capacity  int
-	falsePositiveCount int
+	// hashes is nil until the first build ends. The filter then matches every ID.
+	hashes segment.Filter
+	// idCount and capacity are those of next if that is not nil.
+	idCount, capacity int
+	// next is being built. It lacks the shard's additions from nextSequence to endSequence.
+	next                      segment.Filter
+	nextSequence, endSequence uint64
 }
 
-// recordFalsePositive counts a lookup that found nothing, and builds the filter if that is due.
-func (f *memberFilter) recordFalsePositive(ctx context.Context, snapshot *registry.Snapshot) {
-	f.falsePositiveCount++
-	if f.idCount < f.capacity || f.falsePositiveCount*scansPerLookup <= snapshot.State.MemberCount {
+// recordFalsePositives continues a build, if one is due, after count lookups that found nothing. A new filter has room
+// for at most maxIDCount IDs.
+func (f *memberFilter) recordFalsePositives(snapshot *registry.Snapshot, count, maxIDCount int) {
+	if count == 0 || f.next == nil && f.idCount < f.capacity {
 		return
 	}
-	capacity := 2*snapshot.State.MemberCount + 1
-	*f = memberFilter{hashes: segment.NewFilter(min(capacity, maxFilterIDs)), capacity: capacity}
-	// The filter is incomplete if ctx ends, but then no commit succeeds.
-	snapshot.VisitMemberIDs(func(id model.TraceID) bool {
-		f.addID(id)
-		return ctx.Err() == nil
+	if state := &snapshot.State; f.next == nil {
+		f.idCount, f.capacity = 0, 2*state.MemberCount+1
+		f.next, f.endSequence = segment.NewFilter(min(f.capacity, maxIDCount)), state.NextSequence
+		f.nextSequence = snapshot.FindAddition(0)
+		for trace := range snapshot.IterateProvisionalTraces {
+			f.addID(trace.ID)
+		}
+	}
+	end := min(f.nextSequence+uint64(count*scansPerLookup), f.endSequence)
+	snapshot.VisitAddedTraces(f.nextSequence, end, func(trace model.TraceKey) {
+		f.next.AddHash(xxh3.Hash(trace.ID[:]))
+		f.idCount++
 	})
+	// After a failed read the filter is incomplete, but the worker then starts again without it.
+	if f.nextSequence = end; end == f.endSequence {
+		f.hashes, f.next = f.next, nil
+	}
 }
 
 func (f *memberFilter) addID(id model.TraceID) {
-	if f.hashes != nil {
-		f.hashes.AddHash(xxh3.Hash(id[:]))
-		f.idCount++
+	hash := xxh3.Hash(id[:])
+	for _, hashes := range [...]segment.Filter{f.hashes, f.next} {
+		if hashes != nil {
+			hashes.AddHash(hash)
+		}
 	}
+	f.idCount++
 }
 
 func (f *memberFilter) mayContain(id model.TraceID) bool {
 	return f.hashes.MayContain(xxh3.Hash(id[:]))
+}
+
+// getFilterLimit returns the number of IDs for which the shard's part of the memory budget suffices.
+func (w *worker) getFilterLimit() int {
+	return max(int(w.config.MemoryBudget/2/int64(w.ledShardCount.Load())), minFilterLimit)
 }

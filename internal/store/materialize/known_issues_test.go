@@ -35,7 +35,7 @@ func TestHubDelaysNoEarlierBucketOfItsBacklog(t *testing.T) {
 
 func TestStoredHubDelaysNoBucketBeforeItsSources(t *testing.T) {
 	require.NoError(t, checkBucketBeforeHubIsSealed(t, 100, 0))
-	knownissues.ExpectFailure(t, checkBucketBeforeHubIsSealed(t, 30_000, 0))
+	require.NoError(t, checkBucketBeforeHubIsSealed(t, 30_000, 0))
 }
 
 // checkBucketBeforeHubIsSealed reports two buckets at once. The second has sourceCount sources of a hub that opens at

@@ -131,7 +131,8 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 			}
 			return remaining > 0
 		}
-		isFrontier = takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
+		isFrontier = l.hasEarlierRepresentatives(&snapshot.State) ||
+			takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
 		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) &&
 			takeTasks(registry.KeptRepresentatives) {
 			takeTasks(registry.IncompleteRepresentatives)
@@ -142,6 +143,15 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	}
 	replaceVersion5Actions(tasks)
 	return newTraversal(l, maxAnchor, provisionalBuckets).runTasks(ctx, tasks, isFrontier)
+}
+
+// hasEarlierRepresentatives reports whether the representatives that a traversal would activate next are of a bucket
+// before that of every link task. They then go first. No link task has their groups.
+func (l *linkWorker) hasEarlierRepresentatives(state *registry.ShardState) bool {
+	heads := &state.QueueHeads
+	oldest := min(heads[registry.CompleteRepresentatives], l.cursor)
+	return oldest < l.cursor &&
+		l.settings.GetBucket(oldest).To <= min(heads[registry.DirectLinks], heads[registry.IndirectLinks])
 }
 
 // getAnchorLimit returns the anchor before which a traversal takes the tasks of queue. It activates the representatives

@@ -1,8 +1,6 @@
 package materialize
 
 import (
-	"context"
-
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -13,11 +11,9 @@ const maxPrefetchedPlacements = 1024
 // lookupPlacements is lookupTraces for the neighbors of one level. A level of a chain has one trace, and a call for one
 // ID costs as much as dozens of IDs in a batch. So a small lookup also reads the traces that are likely to follow, as
 // many as the plan has read so far.
-func (t *traversal) lookupPlacements(
-	ctx context.Context, snapshot *registry.Snapshot, ids []model.TraceID,
-) []registry.Placements {
+func (t *traversal) lookupPlacements(snapshot *registry.Snapshot, ids []model.TraceID) []registry.Placements {
 	if len(ids) >= maxPrefetchedPlacements {
-		return t.lookupTraces(ctx, snapshot, ids)
+		return t.lookupTraces(snapshot, ids)
 	}
 	if len(t.plan.placements) > t.planLimit {
 		clear(t.plan.placements)
@@ -41,7 +37,7 @@ func (t *traversal) lookupPlacements(
 		}
 	}
 	if len(missing) > 0 {
-		for index, placements := range t.lookupTraces(ctx, snapshot, missing) {
+		for index, placements := range t.lookupTraces(snapshot, missing) {
 			known[missing[index]] = placements
 		}
 	}

@@ -188,9 +188,10 @@ func (s *Service) isNearLoss(losses []model.TimeRange, start model.Time) bool {
 
 // getFetchDelay returns the time until a fetch of traceCount linked traces should start. A large fetch reads most
 // requests of the cursor's step, and holders read a request once for all concurrent fetches. So the shards start
-// theirs together, at the end of an interval, unless the cursor lags.
+// theirs together, at the end of an interval, unless the next step is due.
 func (l *linkWorker) getFetchDelay(traceCount int) time.Duration {
-	const minAlignedTraces, maxLagIntervals = 256, 3
+	// A step begins about two intervals after its end.
+	const minAlignedTraces, maxLagIntervals = 256, 2 + intervalsPerScan
 	now := l.config.Metadata.GetTime()
 	start := l.settings.GetInterval(now.Add(-l.settings.Window)).To
 	if traceCount < minAlignedTraces || start.Sub(l.cursor) > maxLagIntervals*l.settings.ReportInterval {

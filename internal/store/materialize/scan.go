@@ -5,14 +5,20 @@ import (
 	"iter"
 	"maps"
 
+	"golang.org/x/sync/errgroup"
+
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/store/registry"
 )
 
 const (
 	// maxScanMembers limits the task members that one command of a scan carries.
 	maxScanMembers = 16 << 10
-	maxScanLookups = 1 << 10
+	// maxScanLookups limits the targets of one lookup, which reads each filter of the trace index at most once.
+	maxScanLookups = 16 << 10
+	// maxConcurrentScans limits the buckets whose first targets are read together. They are matched in order.
+	maxConcurrentScans = 4
 )
 
 // linkScan finds the stored members that are linked with the windows of one range, and enqueues
@@ -43,8 +49,7 @@ func (l *linkWorker) newLinkScan(to model.Time) *linkScan {
 func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	scan := l.newLinkScan(to)
 	if starts, isAvailable := l.clampRange(scan.starts); isAvailable {
-		visit := func(targets []model.TraceID) error { return scan.matchTargets(ctx, targets) }
-		if err := l.config.Index.VisitLinkTargets(ctx, starts, l.filter.mayContain, visit); err != nil {
+		if err := scan.matchBuckets(ctx, starts); err != nil {
 			return err
 		}
 	}
@@ -58,8 +63,39 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 	return scan.commitTasks(ctx, 0)
 }
 
+// matchBuckets enqueues the members to which the windows that opened in starts link. A task's anchor is in the bucket
+// of the first such window, so that it delays no earlier bucket of a backlog.
+func (s *linkScan) matchBuckets(ctx context.Context, starts model.TimeRange) error {
+	scans, ctx := errgroup.WithContext(ctx)
+	scans.SetLimit(maxConcurrentScans)
+	// A build of the filter does not change the hashes of this copy.
+	filter, previous := s.filter, make(chan struct{})
+	close(previous)
+	for from := s.starts.From; starts.From < starts.To; from = starts.From {
+		part := model.TimeRange{From: starts.From, To: min(s.settings.GetBucket(starts.From).To, starts.To)}
+		anchor, predecessor, done := from, previous, make(chan struct{})
+		scans.Go(func() error {
+			err := s.config.Index.VisitLinkTargets(ctx, part, filter.mayContain, func(targets []model.TraceID) error {
+				if err := notify.Wait(ctx, predecessor); err != nil {
+					return err
+				}
+				return s.matchTargets(ctx, anchor, targets)
+			})
+			if err == nil {
+				err = notify.Wait(ctx, predecessor)
+			}
+			if err == nil {
+				close(done)
+			}
+			return err
+		})
+		starts.From, previous = part.To, done
+	}
+	return scans.Wait()
+}
+
 // matchTargets enqueues the members whose trace IDs are in targets.
-func (s *linkScan) matchTargets(ctx context.Context, targets []model.TraceID) error {
+func (s *linkScan) matchTargets(ctx context.Context, anchor model.Time, targets []model.TraceID) error {
 	for len(targets) > 0 {
 		// The lookups of one part may build the filter for the next.
 		var ids []model.TraceID
@@ -71,25 +107,25 @@ func (s *linkScan) matchTargets(ctx context.Context, targets []model.TraceID) er
 				s.seenTargets[target], ids = true, append(ids, target)
 			}
 		}
-		if err := s.matchDistinctTargets(ctx, ids); err != nil {
+		if err := s.matchDistinctTargets(ctx, anchor, ids); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *linkScan) matchDistinctTargets(ctx context.Context, ids []model.TraceID) error {
+func (s *linkScan) matchDistinctTargets(ctx context.Context, anchor model.Time, ids []model.TraceID) error {
 	for len(ids) > 0 {
 		err := s.shard.Read(func(snapshot *registry.Snapshot) {
 			var memberships []registry.Membership
-			for _, placements := range s.lookupTraces(ctx, snapshot, ids) {
+			for _, placements := range s.lookupTraces(snapshot, ids) {
 				memberships, ids = snapshot.AppendMemberships(memberships, placements), ids[1:]
 				if len(memberships) >= maxScanMembers {
 					break
 				}
 			}
 			for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
-				s.addTask(queue, s.starts.From, registry.FollowIncoming, member)
+				s.addTask(queue, anchor, registry.FollowIncoming, member)
 			}
 		})
 		if err == nil {

@@ -1,7 +1,6 @@
 package materialize
 
 import (
-	"context"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -57,7 +56,7 @@ func (s *numberSet) hasNumber(number int) bool {
 }
 
 // prepareEdges loads the groups that visit the nodes of edges, and numbers their neighbors in the plan's table.
-func (t *traversal) prepareEdges(ctx context.Context, snapshot *registry.Snapshot, edges []edgeSet) {
+func (t *traversal) prepareEdges(snapshot *registry.Snapshot, edges []edgeSet) {
 	var records []registry.RecordKey
 	var ids []model.TraceID
 	var numbers []int
@@ -92,20 +91,19 @@ func (t *traversal) prepareEdges(ctx context.Context, snapshot *registry.Snapsho
 		}
 	}
 	t.loadGroups(snapshot, records)
-	for index, placements := range t.lookupPlacements(ctx, snapshot, ids) {
+	for index, placements := range t.lookupPlacements(snapshot, ids) {
 		table.entries[numbers[index]].placements = placements
 	}
 }
 
 // lookupTraces is Snapshot.LookupTraces for IDs that have passed the filter.
-func (l *linkWorker) lookupTraces(
-	ctx context.Context, snapshot *registry.Snapshot, ids []model.TraceID,
-) []registry.Placements {
-	results := snapshot.LookupTraces(ids)
+func (l *linkWorker) lookupTraces(snapshot *registry.Snapshot, ids []model.TraceID) []registry.Placements {
+	results, falsePositiveCount := snapshot.LookupTraces(ids), 0
 	for _, placements := range results {
 		if len(placements) == 0 {
-			l.filter.recordFalsePositive(ctx, snapshot)
+			falsePositiveCount++
 		}
 	}
+	l.filter.recordFalsePositives(snapshot, falsePositiveCount, l.getFilterLimit())
 	return results
 }

@@ -218,21 +218,3 @@ func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
 	}
 	return s.readDataList(locations)
 }
-
-// VisitMemberIDs calls visit with the trace ID of each member of each group, until it returns false.
-func (s *Snapshot) VisitMemberIDs(visit func(model.TraceID) bool) {
-	for trace := range s.IterateProvisionalTraces {
-		if !visit(trace.ID) {
-			return
-		}
-	}
-	s.scanPrefix(newKey(additionTable), func(_, row *decoder) bool {
-		row.readTime()
-		for _, member := range row.readMembers() {
-			if !visit(member.Trace.ID) {
-				return false
-			}
-		}
-		return true
-	})
-}

@@ -66,7 +66,7 @@ func (w *listWriter) addMembers(growth *Growth, firstIndex int) {
 		}
 		if list := entry.id.getFirst(); current == nil || current.list != list {
 			if current = shared[list]; current == nil {
-				current = &sharer{record: growth.Record, list: list}
+				current = &sharer{sharerID: sharerID{growth.Record, list}}
 				if shared[list], sharers = current, append(sharers, current); firstIndex > 1 {
 					current.entries = *w.readSharedEntries(growth.Record, list)
 				}

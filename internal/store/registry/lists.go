@@ -41,9 +41,13 @@ func (s *entrySet) hasEntry(id listEntryID) bool { return s[id.getIndex()/8]&(1<
 
 // sharer is a row of the sharer table: the entries of a list that a group has without being the first.
 type sharer struct {
-	record  RecordKey
-	list    listEntryID
+	sharerID
 	entries entrySet
+}
+
+type sharerID struct {
+	record RecordKey
+	list   listEntryID
 }
 
 func (s *sharer) getKey() key {
@@ -52,10 +56,17 @@ func (s *sharer) getKey() key {
 
 // readSharedEntries returns the entries that record shares in the list of id. They are valid until the next call.
 func (s *Snapshot) readSharedEntries(record RecordKey, id listEntryID) *entrySet {
-	last := &s.cache.lastSharer
-	if last.list != id.getFirst() || last.record != record {
-		*last = sharer{record: record, list: id.getFirst()}
+	last, rowID := &s.cache.lastSharer, sharerID{record, id.getFirst()}
+	if last.sharerID == rowID {
+		return &last.entries
+	}
+	entries, isCached := s.cache.sharedEntries[rowID]
+	if *last = (sharer{rowID, entries}); !isCached {
+		if s.cache.sharedEntries == nil || len(s.cache.sharedEntries) >= maxCachedLists*maxListEntries {
+			s.cache.sharedEntries = map[sharerID]entrySet{}
+		}
 		copy(last.entries[:], s.getRow(last.getKey()))
+		s.cache.sharedEntries[rowID] = last.entries
 	}
 	return &last.entries
 }
@@ -71,7 +82,7 @@ func (s *Snapshot) iterateSharers(p placement) iter.Seq[Membership] {
 		if s.cache.sharedList != p.entry.getFirst() {
 			s.cache.sharedList, s.cache.sharers = p.entry.getFirst(), nil
 			s.scanPrefix(getListKey(sharerTable, bucket, p.entry), func(rowKey, value *decoder) bool {
-				row := sharer{record: RecordKey{Bucket: rowKey.readTime()}, list: listEntryID(rowKey.readInteger())}
+				row := sharer{sharerID: sharerID{RecordKey{Bucket: rowKey.readTime()}, listEntryID(rowKey.readInteger())}}
 				row.record.Fingerprint = rowKey.readID()
 				copy(row.entries[:], value.data)
 				s.cache.sharers = append(s.cache.sharers, row)

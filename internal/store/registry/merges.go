@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/segment"
@@ -19,7 +20,8 @@ func (s *Shard) RunMerges(ctx context.Context) error {
 		var change *segmentChange
 		var seen ShardState
 		err := s.Read(func(snapshot *Snapshot) {
-			if seen, change = snapshot.State, snapshot.selectMerge(mergedTo); change == nil {
+			seen, change = snapshot.State, snapshot.selectMerge(mergedTo, s.getIndexPeriod())
+			if change == nil {
 				mergedTo = s.getSealedBucket(&seen)
 			}
 		})
@@ -42,12 +44,14 @@ func (s *Shard) getSealedBucket(state *ShardState) model.Time {
 }
 
 // selectMerge returns the smallest merge that a table of a bucket from the given start on needs, or nil.
-func (s *Snapshot) selectMerge(from model.Time) (selected *segmentChange) {
+func (s *Snapshot) selectMerge(from model.Time, indexPeriod time.Duration) (selected *segmentChange) {
 	selectedSize := 0
 	s.scanRows(newKey(manifestTable).addTime(from), newKey(manifestTable).getEnd(), func(rowKey, value *decoder) bool {
 		change := &segmentChange{Table: tableID{Bucket: rowKey.readTime(), Table: table(rowKey.readBytes(1)[0])}}
 		s.decodeValue(value.data, &change.Replaced)
-		if change.Table.Bucket >= s.machine.settings.GetBucket(s.State.GetSealedTo()).From {
+		if change.Table == traceIndex {
+			change.Replaced = selectIndexMerge(change.Replaced, indexPeriod)
+		} else if change.Table.Bucket >= s.machine.settings.GetBucket(s.State.GetSealedTo()).From {
 			change.Replaced = segment.SelectMerge(change.Replaced)
 		}
 		size := 0
@@ -60,6 +64,32 @@ func (s *Snapshot) selectMerge(from model.Time) (selected *segmentChange) {
 		return true
 	})
 	return selected
+}
+
+// getIndexPeriod returns the time that one segment of the trace index covers at most: a day by default.
+func (s *Shard) getIndexPeriod() time.Duration {
+	const periodsPerRetention = 7
+	return max(s.view.GetState().Limits.Retention/periodsPerRetention, s.machine.settings.Bucket)
+}
+
+// selectIndexMerge is segment.SelectMerge within the current period, or returns all segments of an earlier one. So no
+// merge exceeds a period, and a period's entries are deleted soon after they expire. A segment belongs to the period of
+// the newest bucket that it or an older segment has.
+func selectIndexMerge(segments []segment.Segment, period time.Duration) []segment.Segment {
+	var finished []segment.Segment
+	first, end := 0, model.Time(0)
+	for index, current := range segments {
+		if bucket := getNewestBucket(current); bucket >= end {
+			if finished == nil && index-first > 1 {
+				finished = segments[first:index]
+			}
+			first, end = index, bucket.Truncate(period).Add(period)
+		}
+	}
+	if selected := segment.SelectMerge(segments[first:]); selected != nil {
+		return selected
+	}
+	return finished
 }
 
 // mergePart marks a command of a merge.

@@ -32,10 +32,11 @@ type snapshotCache struct {
 	manifests map[tableID][]segment.Segment
 	lists     map[listEntryID][]placement
 	// sharers has all rows of sharedList.
-	sharedList listEntryID
-	sharers    []sharer
-	lastSharer sharer
-	shapes     shape.Decoder
+	sharedList    listEntryID
+	sharers       []sharer
+	lastSharer    sharer
+	sharedEntries map[sharerID]entrySet
+	shapes        shape.Decoder
 	// The remaining fields are the state of combineFlows.
 	omitsShapes       bool
 	flowSum, flowPart Flow

@@ -9,6 +9,9 @@ import (
 // watchFromFlag is added to the encoded queue of a watch that has a From.
 const watchFromFlag = 0x20
 
+// minWatchSize is the encoded size of a watch without a From.
+const minWatchSize = memberSize + 1
+
 // Watch is a link whose target may still open a window that the link means.
 type Watch struct {
 	_      struct{} `cbor:",toarray"`
@@ -30,13 +33,14 @@ func (w Watches) MarshalBinary() ([]byte, error) { return appendWatches(nil, w),
 // UnmarshalBinary appends the watches that MarshalBinary encoded.
 func (w *Watches) UnmarshalBinary(data []byte) error {
 	packed := decoder{data: data}
-	for packed.hasMore() {
+	for *w = slices.Grow(*w, len(data)/minWatchSize); packed.hasMore(); {
 		*w = append(*w, packed.readWatch())
 	}
 	return packed.err
 }
 
 func appendWatches(data key, watches []Watch) key {
+	data = slices.Grow(data, len(watches)*(minWatchSize+integerSize/2))
 	for _, watch := range watches {
 		data = data.addRecord(watch.Record).addID(watch.Target).addTime(watch.Deadline)
 		if watch.From == 0 {
