@@ -108,7 +108,9 @@ func (l *columnLog) checkRecord(t testing.TB, request, record []byte) (fragments
 
 // checkCompactFragments requires that the compact fragments of ids expand to expected, and bound its sizes.
 func (l *columnLog) checkCompactFragments(t testing.TB, record []byte, ids []model.TraceID, expected [][]byte) {
-	encoded, err := (&otlp.Extractor{IsCompact: true}).ExtractFromColumns(record, l.readDefinition, ids)
+	var table compact.Table
+	extractor := otlp.Extractor{GetTable: func(int) *compact.Table { return &table }}
+	encoded, err := extractor.ExtractFromColumns(record, l.readDefinition, ids)
 	require.NoError(t, err)
 	var expander otlp.Expander
 	fragments := make([]compact.Fragment, 1)
@@ -117,13 +119,13 @@ func (l *columnLog) checkCompactFragments(t testing.TB, record []byte, ids []mod
 		if require.Equal(t, expected[index] != nil, compact.IsFragment(data)); data == nil {
 			continue
 		}
-		require.NoError(t, fragments[0].Decode(data))
+		require.NoError(t, fragments[0].Decode(data, table.GetData()))
 		actual, err := expander.ExpandFragments(nil, &ids[index], fragments)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected[index], actual), "trace %s", ids[index])
 		require.GreaterOrEqual(t, fragments[0].Size, min(len(actual), 2<<20))
 		// A truncated fragment must not cause a panic.
-		if fragments[0].Decode(data[:1+index*7%len(data)]) == nil {
+		if fragments[0].Decode(data[:1+index*7%len(data)], table.GetData()) == nil {
 			_, _ = expander.ExpandFragments(nil, &ids[index], fragments)
 		}
 	}

@@ -28,7 +28,7 @@ func (e *Expander) ExpandFragments(buffer []byte, id *model.TraceID, fragments [
 }
 
 // buildCompactFragment returns the encoded compact.Fragment of list, whose spans are at e.spanIndexes.
-func (e *Extractor) buildCompactFragment(list spanList) ([]byte, error) {
+func (e *Extractor) buildCompactFragment(traceIndex int, list spanList) ([]byte, error) {
 	defer e.compactBuilder.Reset()
 	decoder, contextIndex := &e.decoder, int32(-1)
 	for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
@@ -43,5 +43,5 @@ func (e *Extractor) buildCompactFragment(list spanList) ([]byte, error) {
 		}
 		e.compactBuilder.AddSpan(definition, &values, literals)
 	}
-	return e.compactBuilder.AppendEncoding(e.output[:0]), nil
+	return e.compactBuilder.AppendEncoding(e.output[:0], e.GetTable(traceIndex)), nil
 }

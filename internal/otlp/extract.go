@@ -18,8 +18,9 @@ const (
 // Extractor first selects the spans of some traces in a request, and then writes one trace after the other. It keeps
 // its buffers between requests. The zero value is ready.
 type Extractor struct {
-	// IsCompact makes VisitColumnTraces yield an encoded compact.Fragment in place of each TracesData.
-	IsCompact      bool
+	// GetTable, unless nil, makes VisitColumnTraces yield an encoded compact.Fragment in place of each TracesData. It
+	// returns the table for the ID at index.
+	GetTable       func(index int) *compact.Table
 	compactBuilder compact.Builder
 
 	traces traceSet
@@ -123,7 +124,7 @@ func (e *Extractor) VisitColumnTraces(
 		}
 	}
 	decoder.prefetchTemplates(e.spanIndexes)
-	if e.IsCompact {
+	if e.GetTable != nil {
 		return e.writeFragments(visit, e.buildCompactFragment)
 	}
 	return e.writeFragments(visit, e.newJoiner(func(index int32) ([]byte, error) {
@@ -172,12 +173,12 @@ func (e *Extractor) selectSpan(selection uint32) {
 	list.last, list.count = index, list.count+1
 }
 
-// fragmentBuilder returns the fragment of list, for which it may overwrite Extractor.output.
-type fragmentBuilder func(list spanList) ([]byte, error)
+// fragmentBuilder returns the fragment of the ID at traceIndex, which has list. It may overwrite Extractor.output.
+type fragmentBuilder func(traceIndex int, list spanList) ([]byte, error)
 
 // newJoiner returns a builder of TracesData messages, which calls getSpan with indexes in e.spans.
 func (e *Extractor) newJoiner(getSpan func(index int32) ([]byte, error)) fragmentBuilder {
-	return func(list spanList) ([]byte, error) {
+	return func(_ int, list spanList) ([]byte, error) {
 		builder := traceBuilder{output: e.output[:0]}
 		for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
 			span, err := getSpan(index)
@@ -200,7 +201,7 @@ func (e *Extractor) writeFragments(visit FragmentVisitor, build fragmentBuilder)
 			traceIndex++
 			continue
 		}
-		fragment, err := build(list)
+		fragment, err := build(traceIndex, list)
 		if err != nil {
 			return err
 		}

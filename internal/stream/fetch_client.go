@@ -26,6 +26,8 @@ type TraceLocation struct {
 type FetchedTrace struct {
 	// Fragments has a TracesData message for each position, in order.
 	Fragments [][]byte
+	// Tables has the table of each fragment, in a result of FetchCompactTraces.
+	Tables [][]byte
 	// IsLost is true if every copy of a position is lost. That position's fragment is empty.
 	IsLost bool
 	// buffers, in the first trace of a result, hold the fragments of all.
@@ -76,10 +78,13 @@ func (s *Service) fetchFragments(
 	var lastStreamID model.StreamID
 	for traceIndex, location := range locations {
 		trace := &traces[traceIndex]
-		trace.Fragments = make([][]byte, len(location.Positions))
+		count := len(location.Positions)
+		results := make([][]byte, 2*count)
+		trace.Fragments, trace.Tables = results[:count:count], results[count:]
 		for index, position := range location.Positions {
 			key := fragmentKey{Position: position, ID: location.ID}
-			read.pending[key.Stream] = append(read.pending[key.Stream], pendingFragment{key, &trace.Fragments[index]})
+			pending := pendingFragment{key, &trace.Fragments[index], &trace.Tables[index]}
+			read.pending[key.Stream] = append(read.pending[key.Stream], pending)
 			read.fragmentCount++
 			lastStreamID = max(lastStreamID, position.Stream)
 		}
@@ -102,7 +107,7 @@ func (s *Service) fetchFragments(
 type pendingFragment struct {
 	key fragmentKey
 	// result is nil until a holder has answered.
-	result *[]byte
+	result, table *[]byte
 }
 
 type fragmentRead struct {
@@ -191,6 +196,9 @@ func (r *fragmentRead) readFragments(
 	if *remainingSize -= len(data); response.IsTooLarge || *remainingSize < 0 {
 		r.isTooLarge.Store(true)
 	}
-	err = visitFragments(data, len(fragments), func(index int, fragment []byte) { *fragments[index].result = fragment })
+	tableStart := len(data) - min(max(response.TableSize, 0), len(data))
+	err = visitFragments(data[:tableStart], len(fragments), func(index int, fragment []byte) {
+		*fragments[index].result, *fragments[index].table = fragment, data[tableStart:]
+	})
 	return response.IsPartial, err
 }

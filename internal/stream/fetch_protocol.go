@@ -38,6 +38,8 @@ type extractResponse struct {
 	IsPartial bool `cbor:",omitempty"`
 	// IsTooLarge is true, and the response otherwise empty, if the fragments exceed MaxSize.
 	IsTooLarge bool `cbor:",omitempty"`
+	// TableSize is the size of the compact.Table that ends the attachment.
+	TableSize int `cbor:",omitempty"`
 }
 
 // fragmentKey names the spans of one trace in one request.

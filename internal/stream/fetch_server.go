@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -38,9 +38,13 @@ type extractCall struct {
 	sizeLimit int
 	deadline  time.Time
 
+	// table has the entries of the compact fragments.
+	table compact.Table
+
 	mutex sync.Mutex
 	parts [][]byte
-	size  int
+	// size includes the first tableSize bytes of table, which has all that parts refers to.
+	size, tableSize int
 }
 
 // addFragment copies the fragment of the key at index, and reports whether there is room for another.
@@ -53,6 +57,8 @@ func (c *extractCall) addFragment(index int, fragment []byte) bool {
 			c.parts, last = append(c.parts, bufferpool.Get(max(size, responsePartSize))[:0]), last+1
 		}
 		c.parts[last], c.size = appendFragment(c.parts[last], index, fragment), c.size+size
+		tableSize := len(c.table.GetData())
+		c.size, c.tableSize = c.size+tableSize-c.tableSize, tableSize
 	}
 	return c.size < c.sizeLimit
 }
@@ -86,8 +92,10 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 	if call.size > request.MaxSize {
 		return &extractResponse{IsTooLarge: true}, nil
 	}
-	response := &extractResponse{IsPartial: call.isFull()}
-	response.Parts = call.parts
+	response := &extractResponse{IsPartial: call.isFull(), TableSize: call.tableSize}
+	if response.Parts = call.parts; call.tableSize > 0 {
+		response.Parts = append(call.parts, call.table.GetData()[:call.tableSize])
+	}
 	return response, nil
 }
 
@@ -156,13 +164,15 @@ func (s *Service) runExtraction(e *extraction) {
 		return
 	}
 	defer extractor.Close()
-	extractor.SetCompact(e.key.isCompact)
-	ids, receivers := make([]model.TraceID, 0, 256), make([]subscription, 0, len(e.subscriptions))
+	ids, receivers := make([]model.TraceID, 0, 256), new(fragmentReceivers)
+	if e.key.isCompact {
+		extractor.SetTables(receivers.getTable)
+	}
 	for ordinals := e.listOrdinals(); len(ordinals) > 0; ordinals = ordinals[1:] {
-		ids, receivers = ids[:0], receivers[:0]
+		ids, *receivers = ids[:0], fragmentReceivers{subscriptions: receivers.subscriptions[:0]}
 		for index := range e.subscriptions {
 			if taken := e.subscriptions[index].takeRequest(ordinals[0]); taken.from < taken.to && !taken.call.isFull() {
-				receivers = append(receivers, taken)
+				receivers.subscriptions = append(receivers.subscriptions, taken)
 				for _, key := range taken.call.keys[taken.from:taken.to] {
 					ids = append(ids, key.ID)
 				}
@@ -173,21 +183,35 @@ func (s *Service) runExtraction(e *extraction) {
 		}
 		s.config.Gate.YieldToRequests()
 		s.metrics.extractedRequests.Inc()
-		s.reportFileError(log, extractor.VisitTraces(ordinals, ids, newFragmentVisitor(receivers)))
+		s.reportFileError(log, extractor.VisitTraces(ordinals, ids, receivers.visitFragment))
 	}
 }
 
-// newFragmentVisitor returns the visitor for the concatenated keys of receivers. It skips those of a full call.
-func newFragmentVisitor(receivers []subscription) otlp.FragmentVisitor {
-	end := receivers[0].to - receivers[0].from
-	return func(index int, fragment []byte) (nextIndex int) {
-		for index >= end {
-			receivers = receivers[1:]
-			end += receivers[0].to - receivers[0].from
+// fragmentReceivers receives the fragments for the concatenated keys of subscriptions, in order.
+type fragmentReceivers struct {
+	subscriptions []subscription
+	// current is the index of the last subscription that was used, and firstKey that of its first key.
+	current, firstKey int
+}
+
+func (r *fragmentReceivers) findSubscription(index int) *subscription {
+	for found := &r.subscriptions[r.current]; ; found = &r.subscriptions[r.current] {
+		if index < r.firstKey+found.to-found.from {
+			return found
 		}
-		if receivers[0].call.addFragment(receivers[0].to-(end-index), fragment) {
-			return index + 1
-		}
-		return end
+		r.current, r.firstKey = r.current+1, r.firstKey+found.to-found.from
 	}
+}
+
+func (r *fragmentReceivers) getTable(index int) *compact.Table {
+	return &r.findSubscription(index).call.table
+}
+
+// visitFragment is an otlp.FragmentVisitor that skips the keys of a full call.
+func (r *fragmentReceivers) visitFragment(index int, fragment []byte) (nextIndex int) {
+	found := r.findSubscription(index)
+	if found.call.addFragment(found.from+index-r.firstKey, fragment) {
+		return index + 1
+	}
+	return r.firstKey + found.to - found.from
 }

@@ -39,24 +39,22 @@ type Fragment struct {
 // IsFragment distinguishes an encoded Fragment from a TracesData.
 func IsFragment(data []byte) bool { return len(data) > 0 && data[0] == marker }
 
-// AppendEncoding appends the encoding of f to output.
-func (f *Fragment) AppendEncoding(output []byte) []byte {
-	output = append(output, marker)
-	for _, count := range [...]int{f.Size, f.SpanCount, len(f.Entries)} {
-		output = binary.AppendUvarint(output, uint64(count))
-	}
-	for _, entry := range f.Entries {
-		output = protowire.AppendBytes(output, entry)
-	}
-	return append(output, f.Body...)
+// AppendEncoding appends the encoding of f to output, and adds its entries to table.
+func (f *Fragment) AppendEncoding(output []byte, table *Table) []byte {
+	output = binary.AppendUvarint(binary.AppendUvarint(append(output, marker), uint64(f.Size)), uint64(f.SpanCount))
+	return append(table.appendReferences(output, f.Entries), f.Body...)
 }
 
-// Decode is the inverse of AppendEncoding. f then refers to data, for which IsFragment must be true.
-func (f *Fragment) Decode(data []byte) error {
+// Decode is the inverse of AppendEncoding. f then refers to table and to data, for which IsFragment must be true.
+func (f *Fragment) Decode(data, table []byte) error {
 	input := reader{data: data[1:]}
 	f.Size, f.SpanCount, f.Entries = int(input.readVarint()), int(input.readVarint()), f.Entries[:0]
 	for count := input.readVarint(); count > 0 && input.err == nil; count-- {
-		f.Entries = append(f.Entries, input.readBytes())
+		offset, size := input.readVarint(), input.readVarint()
+		if offset > uint64(len(table)) || size > uint64(len(table))-offset {
+			return errMalformed
+		}
+		f.Entries = append(f.Entries, table[offset:offset+size])
 	}
 	f.Body = input.data
 	return input.err

@@ -22,14 +22,14 @@ type compactTrace struct {
 
 func (c *compactTrace) decodeFragments(id model.TraceID, fetched stream.FetchedTrace) error {
 	c.id, c.fragments, c.expanded, c.spanCount, c.size = id, c.fragments[:0], c.expanded[:0], 0, 0
-	for _, data := range fetched.Fragments {
+	for index, data := range fetched.Fragments {
 		if !compact.IsFragment(data) {
 			c.size += len(data)
 			continue
 		}
 		c.fragments = slices.Grow(c.fragments, 1)[:len(c.fragments)+1]
 		fragment := &c.fragments[len(c.fragments)-1]
-		if err := fragment.Decode(data); err != nil {
+		if err := fragment.Decode(data, fetched.Tables[index]); err != nil {
 			return err
 		}
 		c.spanCount, c.size = c.spanCount+fragment.SpanCount, c.size+fragment.Size

@@ -272,14 +272,16 @@ func (p *pipeline) FetchCompactTraces(
 	results, err := p.FetchTraces(ctx, locations, maxSize)
 	for index, result := range results {
 		if !result.IsLost && locations[index].Positions[0].Ordinal%2 == 0 {
-			result.Fragments[0] = convertToCompact(result.Fragments[0])
+			var table compact.Table
+			result.Fragments[0] = convertToCompact(result.Fragments[0], &table)
+			results[index].Tables = [][]byte{table.GetData()}
 		}
 	}
 	return results, err
 }
 
 // convertToCompact takes a result of trace.encodeSpans.
-func convertToCompact(data []byte) []byte {
+func convertToCompact(data []byte, table *compact.Table) []byte {
 	var traces tracepb.TracesData
 	_ = proto.Unmarshal(data, &traces) // It is valid.
 	var builder compact.Builder
@@ -288,7 +290,7 @@ func convertToCompact(data []byte) []byte {
 		encoded, _ := proto.Marshal(span)
 		builder.AddSpan(nil, nil, encoded)
 	}
-	return builder.AppendEncoding(nil)
+	return builder.AppendEncoding(nil, table)
 }
 
 // SelectLateTraces returns nothing, because no trace of a pipeline has late spans.

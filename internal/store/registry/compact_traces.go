@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp"
@@ -21,10 +20,7 @@ func (w *Writer) PutCompactTrace(linkTargets []model.TraceID, id model.TraceID, 
 	location, encoded := w.traces.writeContent(linkTargets, nil), append(w.encodedTrace[:0], id[:]...)
 	for index := range fragments {
 		fragment := &fragments[index]
-		encoded = appendVarints(encoded, uint64(len(fragment.Entries)))
-		for _, entry := range fragment.Entries {
-			encoded = appendVarints(encoded, uint64(w.entries.writeSharedBytes(entry)), uint64(len(entry)))
-		}
+		encoded = compact.AppendReferences(encoded, fragment.Entries, w.entries.sharedOffsets, w.entries.writeEntry)
 		encoded = protowire.AppendBytes(encoded, fragment.Body)
 		location.size += fragment.Size
 	}
@@ -33,14 +29,9 @@ func (w *Writer) PutCompactTrace(linkTargets []model.TraceID, id model.TraceID, 
 	return location
 }
 
-// writeSharedBytes returns the offset of data, which it writes unless the pack has it.
-func (p *packWriter) writeSharedBytes(data []byte) int {
-	hash := xxh3.Hash128(data)
-	offset, isKnown := p.sharedOffsets[hash]
-	if !isKnown {
-		offset, p.sharedOffsets[hash] = p.getOffset(), p.getOffset()
-		p.writeBytes(data)
-	}
+func (p *packWriter) writeEntry(entry []byte) (offset int) {
+	offset = p.getOffset()
+	p.writeBytes(entry)
 	return offset
 }
 

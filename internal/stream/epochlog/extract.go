@@ -6,6 +6,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -37,14 +38,14 @@ func (s *Store) OpenExtractor(directory *Directory) (*Extractor, error) {
 	return &Extractor{log: log, directory: directory, spans: spanExtractors.Get().(*otlp.Extractor)}, nil
 }
 
-// SetCompact sets otlp.Extractor.IsCompact until Close.
-func (e *Extractor) SetCompact(isCompact bool) { e.spans.IsCompact = isCompact }
+// SetTables sets otlp.Extractor.GetTable until Close.
+func (e *Extractor) SetTables(getTable func(index int) *compact.Table) { e.spans.GetTable = getTable }
 
 // Close closes the log and recycles the buffers.
 func (e *Extractor) Close() {
 	e.log.close()
 	bufferpool.Put(e.pages.buffer)
-	e.SetCompact(false)
+	e.SetTables(nil)
 	spanExtractors.Put(e.spans)
 	*e = Extractor{}
 }
