@@ -45,6 +45,7 @@ type linkWorker struct {
 	filter    memberFilter
 	cache     lookupCache
 	predictor predictor
+	sample    groupSample
 	// postponed has the large members that wait in a task, by record.
 	postponed map[registry.RecordKey][]model.TraceKey
 	// isLarge has the result for each group that was measured since the cursor moved.

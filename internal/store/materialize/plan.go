@@ -144,7 +144,7 @@ func (t *traversal) commitPlan(ctx context.Context) error {
 		p.Links.Growths, g.groupPlan = append(p.Links.Growths, *g.growth), groupPlan{}
 	}
 	outcome := p.Outcome
-	t.plan = newPlan()
+	t.plan, t.committedWeight = newPlan(), t.getTotalWeight()
 	t.hasCommitted = true
 	t.lease.Release()
 	return t.commitOutcome(ctx, writer, outcome)

@@ -15,6 +15,8 @@ const (
 	// These limit the links that one prediction reads, by the limit of a plan. Each takes about 100 bytes.
 	sampledLinksPerWeight = 6
 	maxSampledLinks       = 256 << 10
+	// maxPredictedIDs limits the traces that one prediction looks up.
+	maxPredictedIDs = maxBatchLinks / 4
 	// maxSampledRanges limits the time ranges of one prediction, each of which takes a call to every partition.
 	maxSampledRanges     = 64
 	maxConcurrentSamples = 8
@@ -135,7 +137,7 @@ func (t *traversal) searchSample(ends []model.TraceID, visited, frontier []*node
 	}
 	for index := 0; index < len(queue); index++ { //nolint:intrange // The loop extends queue.
 		for position := queue[index]; position > 0; position = previous[position-1] {
-			if len(found) >= maxBatchLinks || isGroupFull(len(found), t.limits) {
+			if len(found) >= maxPredictedIDs || isGroupFull(len(found), t.limits) {
 				return found
 			}
 			if other := ends[(position-1)^1]; heads[other] > 0 {

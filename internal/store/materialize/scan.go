@@ -160,7 +160,7 @@ func (s *linkScan) matchWatches(ctx context.Context) error {
 	for next := []byte(nil); ; {
 		var watches []registry.Watch
 		err := s.shard.Read(func(snapshot *registry.Snapshot) {
-			watches, next = snapshot.ListWatches(next, s.starts.To, maxBatchLinks)
+			watches, next = snapshot.ListWatches(next, s.starts.To, s.getEdgeLimit())
 		})
 		if err != nil {
 			return err

@@ -23,6 +23,8 @@ type traversal struct {
 	plan      plan
 	// planLimit is getPlanLimit.
 	planLimit int
+	// committedWeight is the sum of the weights of the earlier plans.
+	committedWeight int
 	// hasCommitted is true if a plan has committed since the current batch of groups began.
 	hasCommitted bool
 	// provisionalBuckets lists the provisional groups that existed when the traversal began.
@@ -55,15 +57,17 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		}
 		finished = append(finished, tasks[index].ID)
 	}
-	batcher, groupCount := newGroupBatcher(tasks), batchGrowthFactor
+	batcher, groupCount := newGroupBatcher(tasks), t.sample.getBatchSize(t.planLimit)
 	for isFrontier && groupCount < batcher.countRemainingGroups() {
 		var err error
 		if groupCount, err = t.runBatch(ctx, batcher, groupCount); err != nil {
 			return err
 		}
 	}
-	t.hasCommitted = false
-	if err := t.runQueues(ctx, batcher.takeBatch(batcher.countRemainingGroups()), isFrontier); err != nil {
+	t.hasCommitted, groupCount = false, batcher.countRemainingGroups()
+	previousWeight := t.getTotalWeight()
+	defer func() { t.sample.addBatch(groupCount, t.getTotalWeight()-previousWeight) }()
+	if err := t.runQueues(ctx, batcher.takeBatch(groupCount), isFrontier); err != nil {
 		return err
 	}
 	var err error
@@ -80,7 +84,7 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 
 // runBatch follows the next groupCount groups of batcher, and returns the number of groups that fit in the plan next.
 func (t *traversal) runBatch(ctx context.Context, batcher *groupBatcher, groupCount int) (int, error) {
-	previousWeight := t.plan.weight
+	previousWeight := t.getTotalWeight()
 	t.hasCommitted = false
 	err := t.runQueues(ctx, batcher.takeBatch(groupCount), true)
 	if err == nil {
@@ -89,17 +93,18 @@ func (t *traversal) runBatch(ctx context.Context, batcher *groupBatcher, groupCo
 	if err != nil {
 		return 0, err
 	}
+	t.sample.addBatch(groupCount, t.getTotalWeight()-previousWeight)
 	// Groups that exceed a plan are followed together, because those of a hub then share each plan.
 	if t.hasCommitted || t.plan.followedCount < len(t.plan.additions) {
 		return batcher.countRemainingGroups(), t.commitPlan(ctx)
 	}
-	groupWeight := (t.plan.weight-previousWeight)/groupCount + 1
 	if t.plan.weight > t.planLimit*3/4 {
 		err = t.commitPlan(ctx)
 	}
-	// A batch takes half of the remaining weight, because its groups may be larger than the previous ones.
-	return min(max((t.planLimit-t.plan.weight)/(2*groupWeight), 1), batchGrowthFactor*groupCount), err
+	return t.sample.getBatchSize(t.planLimit - t.plan.weight), err
 }
+
+func (t *traversal) getTotalWeight() int { return t.committedWeight + t.plan.weight }
 
 // runQueues performs tasks. A plan takes all its second links before any further one. Otherwise members that
 // enforceBudgets removes could displace guaranteed ones.
