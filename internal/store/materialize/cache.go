@@ -15,8 +15,7 @@ import (
 type lookupCache struct {
 	// from is the time from which every value is complete.
 	from       model.Time
-	windows    windowTable
-	incoming   map[model.TraceID]assembly.LinkPage
+	traces     map[model.TraceID]*cachedTrace
 	entryCount int
 	// predictedCount is the part of entryCount that the last prediction added.
 	predictedCount int
@@ -24,40 +23,82 @@ type lookupCache struct {
 	missCount int
 }
 
-// lookupNeighbors is lookupWindows for traces whose links will probably be followed. It reads their incoming links in
-// the same round trip. The result is valid until the next call.
+// cachedTrace has the windows of a trace ID, in ascending order of start, and the first page of the links to it.
+type cachedTrace struct {
+	windows  []assembly.Window
+	incoming assembly.LinkPage
+}
+
+// lookupNeighbors returns the entry of each of ids, whose links will probably be followed. It reads their windows and
+// their incoming links in one round trip. An entry is empty if reach has been released.
 func (l *linkWorker) lookupNeighbors(
 	ctx context.Context, ids []model.TraceID, reach model.TimeRange,
-) (windowTable, error) {
+) ([]*cachedTrace, error) {
 	c := &l.cache
 	l.prepareCache(ids, reach)
-	missing := slices.DeleteFunc(slices.Clone(ids), c.hasID)
-	arrivals, isAvailable := l.clampRange(model.TimeRange{From: reach.From, To: l.getReadTo()})
-	if len(missing) == 0 || !isAvailable {
-		return c.windows, nil
+	results := make([]*cachedTrace, len(ids))
+	var missing []model.TraceID
+	var added []*cachedTrace
+	var unused []cachedTrace
+	for index, id := range ids {
+		if results[index] = c.traces[id]; results[index] != nil {
+			continue
+		}
+		if len(unused) == 0 {
+			unused = make([]cachedTrace, min(len(ids)-index, len(missing)+1))
+		}
+		results[index], c.traces[id], unused = &unused[0], &unused[0], unused[1:]
+		missing, added = append(missing, id), append(added, results[index])
 	}
-	slices.SortFunc(missing, model.TraceID.Compare)
-	missing = slices.Compact(missing)
-	queries := make([]assembly.LinkQuery, len(missing))
-	for index, id := range missing {
-		queries[index].Target = id
+	if len(missing) == 0 {
+		return results, nil
 	}
+	err := l.fillEntries(ctx, missing, added, reach)
+	if err != nil {
+		*c = lookupCache{missCount: c.missCount}
+	}
+	return results, err
+}
+
+// fillEntries reads the entry of each of ids, which are distinct.
+func (l *linkWorker) fillEntries(
+	ctx context.Context, ids []model.TraceID, entries []*cachedTrace, reach model.TimeRange,
+) error {
 	var lookups errgroup.Group
-	var table windowTable
-	lookups.Go(func() (err error) { table, err = l.lookupWindows(ctx, missing, reach); return err })
-	pages := l.requestIncomingLinks(ctx, &lookups, queries, arrivals)
-	if err := lookups.Wait(); err != nil {
-		return nil, err
+	var windows [][]assembly.Window
+	var pages []assembly.LinkPage
+	if starts, isAvailable := l.clampRange(reach); isAvailable {
+		lookups.Go(func() (err error) { windows, err = l.config.Index.LookupWindows(ctx, ids, starts); return err })
 	}
-	for index, id := range missing {
-		c.windows[id], c.incoming[id] = table[id], pages[index]
-		c.entryCount += 1 + len(pages[index].Links)
-		for _, found := range table[id] {
-			c.entryCount += len(found.LinkTargets)
+	if arrivals, isAvailable := l.clampRange(model.TimeRange{From: reach.From, To: l.getReadTo()}); isAvailable {
+		queries := make([]assembly.LinkQuery, len(ids))
+		for index, id := range ids {
+			queries[index].Target = id
+		}
+		lookups.Go(func() (err error) { pages, err = l.listIncomingLinks(ctx, queries, arrivals); return err })
+	}
+	if err := lookups.Wait(); err != nil {
+		return err
+	}
+	c := &l.cache
+	c.entryCount, c.missCount = c.entryCount+len(ids), c.missCount+1
+	for index, page := range pages {
+		entries[index].incoming, c.entryCount = page, c.entryCount+len(page.Links)
+	}
+	for index, found := range windows {
+		entries[index].windows = found
+		for position := range found {
+			c.entryCount += len(found[position].LinkTargets)
 		}
 	}
-	c.missCount++
-	return c.windows, nil
+	return nil
+}
+
+// listIncomingLinks returns a page for each of queries, with about getEdgeLimit links in all.
+func (l *linkWorker) listIncomingLinks(
+	ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange,
+) ([]assembly.LinkPage, error) {
+	return l.config.Index.ListIncomingLinks(ctx, queries, arrivals, l.getEdgeLimit()/len(queries)+1)
 }
 
 // prepareCache empties the cache if it does not cover reach, or if it is full and lacks one of ids.
@@ -65,9 +106,9 @@ func (l *linkWorker) prepareCache(ids []model.TraceID, reach model.TimeRange) {
 	// A member with one link has a weight of 2 in a plan, and 3 entries.
 	c := &l.cache
 	isFull := c.entryCount-c.predictedCount >= l.getPlanLimit()*3/2
-	isMissing := func(id model.TraceID) bool { return !c.hasID(id) }
-	if c.windows == nil || reach.From < c.from || isFull && slices.ContainsFunc(ids, isMissing) {
-		*c = lookupCache{windows: windowTable{}, incoming: map[model.TraceID]assembly.LinkPage{}, missCount: c.missCount}
+	isMissing := func(id model.TraceID) bool { return c.traces[id] == nil }
+	if c.traces == nil || reach.From < c.from || isFull && slices.ContainsFunc(ids, isMissing) {
+		*c = lookupCache{traces: map[model.TraceID]*cachedTrace{}, missCount: c.missCount}
 	}
 	c.from = reach.From
 }
@@ -83,18 +124,17 @@ func (l *linkWorker) cachePrediction(ctx context.Context, ids []model.TraceID, r
 	return err
 }
 
-func (c *lookupCache) hasID(id model.TraceID) bool {
-	_, isCached := c.windows[id]
-	return isCached
-}
-
 // listLinkedIDs returns up to limit cached sources of the links to id, and as many targets of each of its windows.
 func (c *lookupCache) listLinkedIDs(id model.TraceID, limit int) (ids []model.TraceID) {
-	incoming := c.incoming[id].Links
+	cached := c.traces[id]
+	if cached == nil {
+		return nil
+	}
+	incoming := cached.incoming.Links
 	for _, link := range incoming[:min(len(incoming), limit)] {
 		ids = append(ids, link.Source)
 	}
-	for _, found := range c.windows[id] {
+	for _, found := range cached.windows {
 		ids = append(ids, found.LinkTargets[:min(len(found.LinkTargets), limit)]...)
 	}
 	return ids
@@ -109,16 +149,16 @@ func (l *linkWorker) requestIncomingLinks(
 	var missing []assembly.LinkQuery
 	var indexes []int
 	for index, query := range queries {
-		page, isCached := l.cache.incoming[query.Target]
-		if isCached && query.Next == (assembly.Continuation{}) && arrivals.From == l.cache.from {
-			pages[index] = page
+		cached := l.cache.traces[query.Target]
+		if cached != nil && query.Next == (assembly.Continuation{}) && arrivals.From == l.cache.from {
+			pages[index] = cached.incoming
 		} else {
 			missing, indexes = append(missing, query), append(indexes, index)
 		}
 	}
 	if len(missing) > 0 {
 		lookups.Go(func() error {
-			results, err := l.config.Index.ListIncomingLinks(ctx, missing, arrivals, l.getEdgeLimit()/len(missing)+1)
+			results, err := l.listIncomingLinks(ctx, missing, arrivals)
 			for offset, page := range results {
 				pages[indexes[offset]] = page
 			}

@@ -20,7 +20,7 @@ func (t *traversal) markLeaves(edges []edgeSet) error {
 		for index := range edge.neighbors {
 			candidate := &edge.neighbors[index]
 			candidate.isLeaf = isCached && candidate.Window != nil && candidate.getKey() != parent &&
-				!t.hasOtherTarget(candidate.window, parent) && !t.hasOtherSource(candidate.id, parent)
+				!t.hasOtherTarget(candidate.window, parent) && !t.hasOtherSource(candidate, parent)
 		}
 	}
 	return t.unmarkProvisionalLeaves(edges)
@@ -33,11 +33,11 @@ func (t *traversal) hasOtherTarget(source window, parent model.TraceKey) bool {
 		return len(source.LinkTargets) > 0
 	}
 	starts := t.getLinkedStarts(source.Start)
-	windows, isCached := t.cache.windows[parent.ID]
-	if !isCached {
+	cached := t.cache.traces[parent.ID]
+	if cached == nil {
 		return t.mayHaveOtherWindow(parent, starts)
 	}
-	return slices.ContainsFunc(windows,
+	return slices.ContainsFunc(cached.windows,
 		func(other assembly.Window) bool { return other.Start != parent.Start && starts.Contains(other.Start) })
 }
 
@@ -47,11 +47,14 @@ func (t *traversal) mayHaveOtherWindow(trace model.TraceKey, starts model.TimeRa
 	return trace.Start.Add(-gap) >= starts.From || trace.Start.Add(gap) < min(starts.To, t.cursor)
 }
 
-// hasOtherSource reports whether a window other than parent may link to id.
-func (t *traversal) hasOtherSource(id model.TraceID, parent model.TraceKey) bool {
-	incoming, isCached := t.cache.incoming[id]
+// hasOtherSource reports whether a window other than parent may link to the ID of target.
+func (t *traversal) hasOtherSource(target *neighbor, parent model.TraceKey) bool {
+	cached := target.cached
+	if cached == nil {
+		cached = t.cache.traces[target.id]
+	}
 	arrivals := model.TimeRange{From: parent.Start, To: parent.Start.Add(t.settings.Window)}
-	return !isCached || incoming.Next != nil || slices.ContainsFunc(incoming.Links,
+	return cached == nil || cached.incoming.Next != nil || slices.ContainsFunc(cached.incoming.Links,
 		func(link assembly.IncomingLink) bool {
 			return link.Source != parent.ID || !arrivals.Contains(link.Arrival)
 		})

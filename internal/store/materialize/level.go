@@ -15,6 +15,8 @@ type level struct {
 	queue registry.Queue
 	nodes []*node
 	index map[model.TraceKey]*node
+	// unused is allocated for the next nodes.
+	unused []node
 	// anchor is the lowest anchor of the visits.
 	anchor model.Time
 	// hasLinkTargets is true if node.linkTargets is set. Otherwise they are read from the stored traces.
@@ -34,6 +36,8 @@ type node struct {
 	visits      []visit
 	linkTargets []model.TraceID
 	location    registry.Location
+	// firstVisit holds visits while that has one element.
+	firstVisit [1]visit
 }
 
 // visit is a group that has reached a trace, with the anchor of the task through which it did.
@@ -48,7 +52,11 @@ func (l *level) addVisit(trace model.TraceKey, v visit) *node {
 	}
 	n := l.index[trace]
 	if n == nil {
-		n = &node{trace: trace}
+		if len(l.unused) == 0 {
+			l.unused = make([]node, len(l.nodes)/2+1)
+		}
+		n, l.unused = &l.unused[0], l.unused[1:]
+		n.trace, n.visits = trace, n.firstVisit[:0]
 		l.index[trace], l.nodes = n, append(l.nodes, n)
 	}
 	n.visits, l.anchor = append(n.visits, v), min(l.anchor, v.anchor)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
 )
 
@@ -31,17 +30,17 @@ func (l *linkWorker) getWatchedStarts(sourceStart, targetStart model.Time) model
 	return model.TimeRange{From: max(l.cursor, targetStart.Add(l.getWindowGap())), To: l.getLinkedStarts(sourceStart).To}
 }
 
-// appendTargets appends the neighbors that a link to id gives a trace that opened at sourceStart. windows has those of
-// id, in ascending order.
+// appendTargets appends the neighbors that a link to id gives a trace that opened at sourceStart.
 func (l *linkWorker) appendTargets(
-	neighbors []neighbor, sourceStart model.Time, id model.TraceID, windows []assembly.Window,
+	neighbors []neighbor, sourceStart model.Time, id model.TraceID, cached *cachedTrace,
 ) []neighbor {
 	var latestStart model.Time
+	windows := cached.windows
 	starts, previousCount := l.getLinkedStarts(sourceStart), len(neighbors)
 	for index := range windows {
 		latestStart = windows[index].Start
 		if starts.Contains(latestStart) {
-			neighbors = append(neighbors, neighbor{window: window{id: id, Window: &windows[index]}})
+			neighbors = append(neighbors, neighbor{window: window{id: id, Window: &windows[index]}, cached: cached})
 		}
 	}
 	if len(neighbors) == previousCount {

@@ -22,6 +22,8 @@ func (s *Service) getEdgeLimit() int { return min(s.getPlanLimit()/6, maxBatchLi
 // neighbor is the other end of a link. Its Window is nil if none has opened.
 type neighbor struct {
 	window
+	// cached, unless nil, is the entry that has the window.
+	cached *cachedTrace
 	// watchedStarts has the starts of the future windows that the link would mean.
 	watchedStarts model.TimeRange
 	// isStored is true if the window was read from the shard, so that it need not be recoverable from the streams.
@@ -122,16 +124,16 @@ func (t *traversal) locateNodes(current *level) error {
 
 // admitTargets resolves ids into the neighbors of edges, which have one empty neighbor for each, and admits them.
 func (t *traversal) admitTargets(ctx context.Context, current *level, edges []edgeSet, ids []model.TraceID) error {
-	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
+	entries, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
 	if err != nil {
 		return err
 	}
 	for index, edge := range edges {
 		neighbors := edge.neighbors[:0]
-		for _, id := range ids[:len(edge.neighbors)] {
-			neighbors = t.appendTargets(neighbors, edge.node.trace.Start, id, table[id])
+		for position, id := range ids[:len(edge.neighbors)] {
+			neighbors = t.appendTargets(neighbors, edge.node.trace.Start, id, entries[position])
 		}
-		edges[index].neighbors, ids = neighbors, ids[len(edge.neighbors):]
+		edges[index].neighbors, ids, entries = neighbors, ids[len(edge.neighbors):], entries[len(edge.neighbors):]
 	}
 	return t.submitEdges(ctx, current, edges)
 }
@@ -179,32 +181,33 @@ func (t *traversal) followIncoming(
 // admitSources admits the sources of the links in pages, which has one page for each of nodes. A link
 // counts if it arrived in a window of its source, and means the node's window of its target.
 func (t *traversal) admitSources(ctx context.Context, current *level, nodes []*node, pages []assembly.LinkPage) error {
-	var ids []model.TraceID
+	var sources, targets []model.TraceID
 	for index, page := range pages {
 		for _, link := range page.Links {
-			ids = append(ids, link.Source)
+			sources = append(sources, link.Source)
 		}
 		// markLeaves needs the windows of a target whose sources may mean another window too.
 		if target := nodes[index].trace; len(page.Links) > 0 &&
 			(page.Links[0].Arrival < target.Start || target.Start.Add(t.getWindowGap()) < t.cursor) {
-			ids = append(ids, target.ID)
+			targets = append(targets, target.ID)
 		}
 	}
-	table, err := t.lookupNeighbors(ctx, ids, t.getReach(current))
+	entries, err := t.lookupNeighbors(ctx, append(sources, targets...), t.getReach(current))
 	if err != nil {
 		return err
 	}
-	var edges []edgeSet
+	edges, neighbors := make([]edgeSet, 0, min(len(pages), len(sources))), make([]neighbor, 0, len(sources))
 	for index, page := range pages {
-		edge := edgeSet{node: nodes[index]}
-		for _, link := range page.Links {
+		first := len(neighbors)
+		for position, link := range page.Links {
 			starts := model.TimeRange{From: link.Arrival.Add(-t.settings.Window) + 1, To: link.Arrival + 1}
-			if source := table.findWindow(link.Source, starts); source.Window != nil && source.id != edge.node.trace.ID {
-				edge.neighbors = append(edge.neighbors, neighbor{window: source})
+			source := findWindow(link.Source, entries[position].windows, starts)
+			if source.Window != nil && source.id != nodes[index].trace.ID {
+				neighbors = append(neighbors, neighbor{window: source, cached: entries[position]})
 			}
 		}
-		if len(edge.neighbors) > 0 {
-			edges = append(edges, edge)
+		if entries = entries[len(page.Links):]; len(neighbors) > first {
+			edges = append(edges, edgeSet{node: nodes[index], neighbors: slices.Clip(neighbors[first:])})
 		}
 	}
 	if err := t.confirmSources(ctx, current, edges); err != nil {

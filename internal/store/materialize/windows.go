@@ -2,7 +2,6 @@ package materialize
 
 import (
 	"context"
-	"slices"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
@@ -22,18 +21,18 @@ func (w window) getKey() model.TraceKey { return model.TraceKey{ID: w.id, Start:
 // windowTable holds the windows of trace IDs in ascending order of start.
 type windowTable map[model.TraceID][]assembly.Window
 
-// findWindow returns the first window of id that opened in starts. Its Window is nil if there is none.
-func (t windowTable) findWindow(id model.TraceID, starts model.TimeRange) window {
-	windows := t[id]
-	index := slices.IndexFunc(windows, func(w assembly.Window) bool { return starts.Contains(w.Start) })
-	if index < 0 {
-		return window{id: id}
+// findWindow returns the first of the windows of id that opened in starts. Its Window is nil if there is none.
+func findWindow(id model.TraceID, windows []assembly.Window, starts model.TimeRange) window {
+	for index := range windows {
+		if starts.Contains(windows[index].Start) {
+			return window{id: id, Window: &windows[index]}
+		}
 	}
-	return window{id: id, Window: &windows[index]}
+	return window{id: id}
 }
 
 func (t windowTable) getWindow(trace model.TraceKey) window {
-	return t.findWindow(trace.ID, model.TimeRange{From: trace.Start, To: trace.Start + 1})
+	return findWindow(trace.ID, t[trace.ID], model.TimeRange{From: trace.Start, To: trace.Start + 1})
 }
 
 // clampRange removes the released part of times, and reports whether anything remains. Tasks hold
