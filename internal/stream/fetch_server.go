@@ -93,8 +93,9 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 		return &extractResponse{IsTooLarge: true}, nil
 	}
 	response := &extractResponse{IsPartial: call.isFull(), TableSize: call.tableSize}
-	if response.Parts = call.parts; call.tableSize > 0 {
-		response.Parts = append(call.parts, call.table.GetData()[:call.tableSize])
+	response.Parts = call.parts
+	if call.tableSize > 0 {
+		response.Parts = append(response.Parts, call.table.GetData()[:call.tableSize])
 	}
 	return response, nil
 }

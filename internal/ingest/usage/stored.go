@@ -62,7 +62,7 @@ func (s *storedSampler) finishInterval(totalWritten int64, elapsed time.Duration
 	return s.recentWritten / max(s.recentEstimated, 1)
 }
 
-// RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless getData returns part of
+// RecordStoredTrace attributes the spans of a window that opened at start. fingerprint is zero unless they are of
 // a representative. The trace belongs to the service with the most novel labels, which has made it a new flow, or else
 // to the one with the most spans. For a recurring flow, a label is novel if it is the first in its bucket.
 func (m *Meter) RecordStoredTrace(

@@ -17,7 +17,7 @@ func (id packID) getEntryPack() packID { return packID{time: id.time, number: id
 // PutCompactTrace is PutTrace for the trace that consists of fragments, whose sizes must add up to at most
 // otlp.MaxJoinedSize. It requires model.FormatVersion6.
 func (w *Writer) PutCompactTrace(linkTargets []model.TraceID, id model.TraceID, fragments []compact.Fragment) Location {
-	location, encoded := w.traces.writeContent(linkTargets, nil), append(w.encodedTrace[:0], id[:]...)
+	location, encoded := w.traces.writeContent(linkTargets, nil), []byte(key(w.encodedTrace[:0]).addID(id))
 	for index := range fragments {
 		fragment := &fragments[index]
 		encoded = compact.AppendReferences(encoded, fragment.Entries, w.entries.sharedOffsets, w.entries.writeEntry)
