@@ -9,24 +9,19 @@ import (
 // A link to a member that a later plan adds is unresolved meanwhile. That costs every replica a row and its rewrite,
 // which is more than the member itself. So a traversal follows only as many groups together as fit in its plan whole.
 
-// batchGrowthFactor is the most by which a batch exceeds the groups from which its weight is estimated.
+// batchGrowthFactor is the size of the first batch of groups, and the most by which a later one exceeds the groups from
+// which its weight is estimated.
 const batchGrowthFactor = 16
 
 // groupSample has the number of the groups that a link worker has followed recently, and their weight in plans. Each
-// batch waits several times for the slowest owner, so an estimate that outlives a traversal saves most round trips.
+// batch waits several times for the slowest owner, so a sample that outlives a traversal saves round trips.
 type groupSample struct{ groupCount, weight int }
 
-func (s *groupSample) addBatch(groupCount, weight int) {
-	// An earlier group counts less with each batch.
+// addBatch returns the weight to expect of a further group. The traffic may have changed, so that is at least the mean
+// of this batch.
+func (s *groupSample) addBatch(groupCount, weight int) (groupWeight int) {
 	s.groupCount, s.weight = s.groupCount/2+groupCount, s.weight/2+weight
-}
-
-// getBatchSize returns the number of groups that take half of freeWeight, because they may be larger than the sample's.
-func (s *groupSample) getBatchSize(freeWeight int) int {
-	if s.groupCount == 0 {
-		return batchGrowthFactor
-	}
-	return min(max(freeWeight/(2*(s.weight/s.groupCount+1)), 1), batchGrowthFactor*s.groupCount)
+	return max(s.weight/max(s.groupCount, 1), weight/max(groupCount, 1)) + 1
 }
 
 // groupBatcher divides the members of tasks into batches, by record.

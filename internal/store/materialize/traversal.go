@@ -57,7 +57,7 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		}
 		finished = append(finished, tasks[index].ID)
 	}
-	batcher, groupCount := newGroupBatcher(tasks), t.sample.getBatchSize(t.planLimit)
+	batcher, groupCount := newGroupBatcher(tasks), batchGrowthFactor
 	for isFrontier && groupCount < batcher.countRemainingGroups() {
 		var err error
 		if groupCount, err = t.runBatch(ctx, batcher, groupCount); err != nil {
@@ -93,7 +93,7 @@ func (t *traversal) runBatch(ctx context.Context, batcher *groupBatcher, groupCo
 	if err != nil {
 		return 0, err
 	}
-	t.sample.addBatch(groupCount, t.getTotalWeight()-previousWeight)
+	groupWeight := t.sample.addBatch(groupCount, t.getTotalWeight()-previousWeight)
 	// Groups that exceed a plan are followed together, because those of a hub then share each plan.
 	if t.hasCommitted || t.plan.followedCount < len(t.plan.additions) {
 		return batcher.countRemainingGroups(), t.commitPlan(ctx)
@@ -101,7 +101,8 @@ func (t *traversal) runBatch(ctx context.Context, batcher *groupBatcher, groupCo
 	if t.plan.weight > t.planLimit*3/4 {
 		err = t.commitPlan(ctx)
 	}
-	return t.sample.getBatchSize(t.planLimit - t.plan.weight), err
+	// A batch takes half of the remaining weight, because its groups may be larger than the previous ones.
+	return min(max((t.planLimit-t.plan.weight)/(2*groupWeight), 1), batchGrowthFactor*t.sample.groupCount), err
 }
 
 func (t *traversal) getTotalWeight() int { return t.committedWeight + t.plan.weight }
