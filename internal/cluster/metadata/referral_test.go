@@ -57,9 +57,9 @@ func TestLossOfAZoneCostsTheLeaderFewCopiesOfTheSeals(t *testing.T) {
 		// The seals then share few publications, like those of a large cluster, which publishes seldom.
 		c.waitUntil("the previous leader is down", func() bool { return !survivors[0].GetState().IsLive(leader.getID()) })
 		for index, writer := range c.nodes {
-			if follower := c.nodes[(index+1)%nodeCount]; !isSurvivor(writer) {
+			if follower := c.nodes[(index+1)%nodeCount]; !isSurvivor(writer) && isSurvivor(follower) {
 				calls.Go(func() { follower.sealFullStream(streams[index], totalExtentCount/nodeCount) })
-			} else if !isSurvivor(follower) {
+			} else if isSurvivor(writer) && !isSurvivor(follower) {
 				calls.Go(func() { writer.sealFullStream(streams[index], totalExtentCount/nodeCount) })
 			}
 		}

@@ -168,12 +168,13 @@ func (t *Transport) checkRoute(address string) {
 		return
 	}
 	defer t.routeChecks.CompareAndDelete(address, check)
+	go t.pingDirectly(ctx, address) // A peer that only holds a call ends the check before its turn.
 	for ; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
-		candidates := t.listIntermediaries(address)
-		if len(candidates) == 0 {
+		if len(t.listIntermediaries(address)) == 0 {
 			return
 		}
-		delay := directPingLead + (*topology).DrawRouteCheckDelay()
+		t.waitForRouteCheckTurn(ctx, *topology)
+		candidates, delay := t.listIntermediaries(address), directPingLead
 		for _, candidate := range candidates {
 			if t.pingRoutes(ctx, address, candidate, delay) && ctx.Err() == nil {
 				t.startDetour(check, address, candidate)
@@ -186,6 +187,24 @@ func (t *Transport) checkRoute(address string) {
 	if check.intermediary.Load() != nil {
 		t.ProbeRoute(t.lifetime, Peer{Address: address})
 	}
+}
+
+// waitForRouteCheckTurn makes the checks of this node wait for their delays one after another. When a zone fails, every
+// node checks each of its peers there, and all of those pings would keep the intermediaries from marking them down. A
+// node that has a detour is in a partial partition instead, and needs its other detours at once.
+func (t *Transport) waitForRouteCheckTurn(ctx context.Context, topology Topology) {
+	select {
+	case t.routeCheckTurn <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	delay := topology.DrawRouteCheckDelay()
+	if len(listRouteChecks(&t.routeChecks, true)) == 0 {
+		_ = host.Sleep(ctx, delay)
+		delay = 0
+	}
+	<-t.routeCheckTurn
+	_ = host.Sleep(ctx, delay)
 }
 
 // pingRoutes pings address directly and, after delay, through intermediary. It reports whether the latter was answered.
@@ -204,9 +223,14 @@ func (t *Transport) pingRoutes(ctx context.Context, address, intermediary string
 	})
 	// A refused dial is repeated, because a process that starts meanwhile would answer only the forwarded ping.
 	for ; ctx.Err() == nil; _ = host.Sleep(ctx, directPingLead/2) {
-		_, _ = t.callDirectly(ctx, destination, pingMethod.encodeRequest(&Empty{}))
+		t.pingDirectly(ctx, address)
 	}
 	return forwardedPing.Wait() == nil
+}
+
+// pingDirectly has no result, because any response ends the check of address.
+func (t *Transport) pingDirectly(ctx context.Context, address string) {
+	_, _ = t.callDirectly(ctx, route{address: address, lane: ControlLane}, pingMethod.encodeRequest(&Empty{}))
 }
 
 // callThrough has the node at intermediary make the call to destination.

@@ -3,6 +3,8 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,5 +89,57 @@ func TestIntermediaryForwardsOnlyToMembers(t *testing.T) {
 		_, err := echoMethod.CallWithTimeout(t.Context(), 10*time.Second, client, serverPeer, &echoMessage{})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Empty(t, client.ListDetours())
+	})
+}
+
+// largeTopology has the intermediary for every address, and the delay of a large cluster. It counts the lookups.
+type largeTopology struct{ lookupCount atomic.Int64 }
+
+func (l *largeTopology) ListIntermediaries(string) []string {
+	l.lookupCount.Add(1)
+	return []string{"intermediary:1"}
+}
+
+func (*largeTopology) DrawRouteCheckDelay() time.Duration { return time.Second }
+
+// callUnreachablePeers cuts peerCount peers off from the client or, if arePaused, pauses them. It calls each once.
+func callUnreachablePeers(t *testing.T, peerCount int, arePaused bool) (*transport.Transport, *largeTopology) {
+	t.Helper()
+	world, client, _ := startTransports(t)
+	forwarder := new(largeTopology)
+	client.EnableDetours(new(largeTopology))
+	startServer(t, world, "intermediary").EnableDetours(forwarder)
+	for index := range peerCount {
+		name := fmt.Sprint("peer", index)
+		startServer(t, world, name).EnableDetours(fixedTopology{})
+		if arePaused {
+			world.GetMachine(name).SetPaused(true)
+			t.Cleanup(func() { world.GetMachine(name).SetPaused(false) })
+		} else {
+			world.Partition(world.GetMachine("client"), world.GetMachine(name))
+		}
+		go func() {
+			_, _ = echoMethod.CallWithTimeout(t.Context(), 2*time.Second, client, transport.Peer{Address: name + ":1"},
+				&echoMessage{})
+		}()
+	}
+	return client, forwarder
+}
+
+func TestForwardedPingsDoNotGrowWithTheNumberOfFailedPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, forwarder := callUnreachablePeers(t, 40, true)
+		time.Sleep(10 * time.Second)
+		require.Positive(t, forwarder.lookupCount.Load())
+		// The client has a turn each second. A forwarded ping also makes the intermediary check that peer itself.
+		require.Less(t, forwarder.lookupCount.Load(), int64(60))
+	})
+}
+
+func TestNodeWithOneDetourFindsItsOthersAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := callUnreachablePeers(t, 40, false)
+		time.Sleep(6 * time.Second)
+		require.Len(t, client.ListDetours(), 40)
 	})
 }

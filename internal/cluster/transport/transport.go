@@ -67,6 +67,8 @@ type Transport struct {
 	topology    atomic.Pointer[Topology]
 	routeChecks sync.Map // address to *routeCheck
 	slowRoutes  sync.Map // the same, for AvoidSlowRoute
+	// routeCheckTurn is the lock of waitForRouteCheckTurn.
+	routeCheckTurn chan struct{}
 	// dialTimeouts maps an address to the *clientConn whose dial has timed out last, for dialTimeoutRetention.
 	dialTimeouts sync.Map
 
@@ -77,7 +79,7 @@ type Transport struct {
 // New returns a transport that dials through network. Call Serve to accept calls.
 func New(network host.Network, logger *slog.Logger) *Transport {
 	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}, localCalls: make(chan localCall)}
-	t.startTime = time.Now()
+	t.startTime, t.routeCheckTurn = time.Now(), make(chan struct{}, 1)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }
