@@ -94,7 +94,9 @@ func checkRoute(request *http.Request) error {
 	return nil
 }
 
-func (h *httpHandler) StartCall(request *http.Request, bodySize int64, caller httpserver.Caller) (httpserver.Call, error) {
+func (h *httpHandler) StartCall(
+	request *http.Request, bodySize int64, caller httpserver.Caller,
+) (httpserver.Call, error) {
 	if request != h.request {
 		h.setRequest(request)
 	}
@@ -149,7 +151,7 @@ func (c *httpCall) queueResult(result Acknowledgement, err error) {
 	if c.isAdmitted {
 		c.releaseMemory()
 	}
-	c.response = httpserver.Response{ContentType: protobufContentType, ClosesConnection: time.Until(c.handler.expiresAt) < 0}
+	c.response.ContentType, c.response.ClosesConnection = protobufContentType, time.Until(c.handler.expiresAt) < 0
 	if c.isJSONResponse {
 		c.response.ContentType = jsonContentType
 	}

@@ -4,6 +4,9 @@
 // payload, decompress and scan it, and append the payload with the client's compression or the node's. An agent's
 // frame replaces the decompression and the scan.
 //
+// No request has a goroutine. The ReadBatcher's workers run the steps up to the last byte, the Gate's workers scan and
+// append, and one goroutine answers all requests of a commit (journal/request-loop.md).
+//
 // Invariants:
 //   - UNAVAILABLE (503) and every client error mean that the request is not saved. Any failure of an append that
 //     may have saved it is DEADLINE_EXCEEDED (504).

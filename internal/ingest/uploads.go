@@ -123,12 +123,6 @@ func (r *reservation) revokeMemory(failure error) {
 	r.waiter.EndWait(failure)
 }
 
-func (r *reservation) getEvictionError() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.evictionError
-}
-
 func isEviction(err error) bool {
 	failure, isClassified := errors.AsType[*requestError](err)
 	return isClassified && errors.Is(failure.cause, errEvicted)

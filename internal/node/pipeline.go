@@ -169,8 +169,9 @@ func (p *pipeline) startReceiver() error {
 	directory := p.newAgentDirectory()
 	p.receiver = ingest.New(ingest.Config{
 		Directory: directory,
-		Appender:  p.streams, Authorize: n.authorizeIngest, RouteHTTP: n.routeForeignHost,
-		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
+		Appender:  p.streams, Authorize: n.authorizeIngest,
+		RouteHTTP: n.routeForeignHost,
+		Gate:      n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection,
 		RecordRefusal: n.metadata.Refusals.RecordRefusal,
 		CommitTracker: commitTracker{n.metadata.Clock, n.metadata.Refusals},

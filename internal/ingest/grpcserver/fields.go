@@ -106,8 +106,8 @@ func (r *requestFields) isGRPC() bool {
 	return r.values[methodField] == "POST" && (contentType == grpcContentType || contentType == grpcContentType+"+proto")
 }
 
-// fieldDecoder decodes HPACK (RFC 7541). Unlike hpack.Decoder, whose table has strings and two maps, it keeps each field
-// classified and parsed, so a repeated one costs an array access (journal/request-loop.md).
+// fieldDecoder decodes HPACK (RFC 7541). Unlike hpack.Decoder, whose table has strings and two maps, it keeps each
+// field classified and parsed, so a repeated one costs an array access (journal/request-loop.md).
 type fieldDecoder struct {
 	// table is the dynamic table, oldest first.
 	table                   []field

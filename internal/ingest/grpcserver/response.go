@@ -94,13 +94,13 @@ func (c *connection) queueError(request *request, err error) {
 	c.closeStream(request)
 }
 
-// queueHeaders queues encodedFields and then fields, which must fit in one frame.
-func (c *connection) queueHeaders(streamID uint32, flags http2.Flags, encodedFields string, fields []hpack.HeaderField) {
+// queueHeaders queues encoded and then fields, which must fit in one frame.
+func (c *connection) queueHeaders(streamID uint32, flags http2.Flags, encoded string, fields []hpack.HeaderField) {
 	start := c.output.beginFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, streamID)
 	if !c.hasSentHeaders {
 		c.output, c.hasSentHeaders = append(c.output, zeroTableSize), true
 	}
-	c.output = append(c.output, encodedFields...)
+	c.output = append(c.output, encoded...)
 	for _, field := range fields {
 		c.output = appendHeaderString(appendHeaderString(append(c.output, literalField), field.Name), field.Value)
 	}

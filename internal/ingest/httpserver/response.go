@@ -27,7 +27,8 @@ type Response struct {
 func (c *connection) writeResponse(response Response) {
 	const usualHeadSize = 512
 	c.current.hasResponse, c.isLastRequest = true, c.isLastRequest || response.ClosesConnection
-	output := append(bufferpool.Get(usualHeadSize + len(response.Body))[:0], "HTTP/1.1 "...)
+	output := bufferpool.Get(usualHeadSize + len(response.Body))[:0]
+	output = append(output, "HTTP/1.1 "...)
 	output = append(strconv.AppendInt(output, int64(response.Status), 10), ' ')
 	output = append(output, http.StatusText(response.Status)...)
 	output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), int64(len(response.Body)), 10)

@@ -46,13 +46,16 @@ type Grant struct {
 
 func (g *Grant) isValid(current *snapshot, authorization string) bool {
 	now := time.Now()
-	return g.generation == current.generation && now.Before(g.refreshTime) && (g.expiry.IsZero() || now.Before(g.expiry)) &&
+	return g.generation == current.generation && now.Before(g.refreshTime) &&
+		(g.expiry.IsZero() || now.Before(g.expiry)) &&
 		subtle.ConstantTimeCompare([]byte(g.authorization), []byte(authorization)) == 1
 }
 
 // Authorize returns nil if the bearer token in the header value authorization, or the client certificate in state,
 // has right. An error has the gRPC status UNAUTHENTICATED or PERMISSION_DENIED. grant belongs to the connection.
-func (g *Guard) Authorize(right credential.Right, authorization string, state *tls.ConnectionState, grant *Grant) error {
+func (g *Guard) Authorize(
+	right credential.Right, authorization string, state *tls.ConnectionState, grant *Grant,
+) error {
 	current := g.current.Load()
 	if grant.isValid(current, authorization) {
 		return nil

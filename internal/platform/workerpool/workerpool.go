@@ -13,9 +13,9 @@ import (
 	"flowdedup/internal/platform/callstack"
 )
 
-// A goroutine that a worker wakes, such as the next holder of a lock, waits for the worker's processor. An idle one takes
-// it only after a sleep, which the timer slack extends to 1 ms. So with minYieldingProcessors, workers yield before each
-// task. With fewer, the load is light and waking another thread costs more (journal/request-loop.md).
+// A goroutine that a worker wakes, such as the next holder of a lock, waits for the worker's processor. An idle one
+// takes it only after a sleep, which the timer slack extends to 1 ms. So with minYieldingProcessors, workers yield
+// before each task. With fewer, the load is light and waking another thread costs more (journal/request-loop.md).
 const minYieldingProcessors = 4
 
 // Pool is safe for concurrent use.
