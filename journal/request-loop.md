@@ -1,0 +1,90 @@
+# Requests in loops
+
+## Problem
+
+A request cost about 100 µs, so the SDKs' batch size decided the cost of a node. A profile of three nodes at 200,000 spans/s, in gzip
+requests of 32 spans on 2,000 TLS connections, showed no single cause. A connection sends three requests a second, so all of its
+state has left the CPU's caches each time: its goroutine's stack, its HPACK maps and its client's certificate.
+
+The table has µs a request, from pprof on a **busy** machine. The floors are estimates.
+
+| Stage | Before | After | Floor |
+|---|---|---|---|
+| Writing the response, with TLS. On loopback that includes its delivery. | 17 | 16 | 10 |
+| Reading and decrypting | 16 | 9 | 6 |
+| Frames and HPACK | 13 | 4 | 1 |
+| Authorization, admission and the memory budget | 6 | 1.3 | 0.5 |
+| The request's goroutine: stack growth, and waiting for the commit | 8 | 1 | 0.5 |
+| **Sum, without inflating, the scan and the collector** | **60** | **31** | **18** |
+
+## Choice
+
+- **Workers read the sockets.** The batcher's epoll instance queues the ready connections. A worker reads one into its own buffer, and
+  feeds a state machine. A short read proves that the socket is empty, so a request takes one read and one write. `crypto/tls`
+  resumes a record after a timeout error, which is what the socket below it returns when the buffer is used up.
+- **Other workers scan.** Reading never waits for a scan, so a backlog is always visible to admission. That replaces the rule for
+  which requests were scanned on their connection's goroutine.
+- **One goroutine answers a commit.** Writes never block: what a socket does not take goes to a bounded queue below TLS.
+- **HPACK has its own decoder.** Caching header blocks cannot work, because grpc-go adds each `grpc-timeout` to the table, which
+  renumbers all entries. The table holds fields that are already classified and parsed. A connection also keeps its last
+  authorization, until the rights, the authorities or the token change, or the certificate expires.
+- **OTLP/HTTP uses the same loop.** net/http parses a head only if it differs from the previous one in more than its length.
+- **Service limits** collect a request's runs outside their lock and prefetch its labels. A report visits only the services that
+  have sent spans. Before, with 20,000 services on a busy machine, reports took 1.4% of the CPU time and requests 2%.
+
+Other systems, the simulation and agents feed the same state machines from one goroutine for each connection.
+
+A request still allocates its two structs. A refused ticket and a late wake-up can refer to them after the response, and the profile
+has allocation at 0.5 µs, so they are not pooled.
+
+## Gains
+
+`experiments/replay/compare.sh` on a dedicated 32-vCPU machine, three alternating runs, verified. The nodes use TLS, and have a 4 s
+window and 12 s buckets, so their fixed costs are higher than the defaults'. Cells are thousands of spans per CPU-second.
+
+These changes alone, on `088760fc`, before workers yielded:
+
+| Load | Without | With | Median gain |
+|---|---|---|---|
+| gzip, 32 spans a request, 300,000 spans/s | 199, 204, 193 | 246, 245, 240 | 23% |
+| Agents, 32, 200,000 | 200, 217, 209 | 260, 249, 235 | 19% |
+| gzip, 512, 300,000 on 500 connections | 372, 383, 381 | 388, 389, 377 | 2%, within the noise |
+| Uncompressed, 512, 600,000 on 400 | 481, 533, 514 | 514, 509, 489 | None |
+
+The first and third rows give **82 µs a request before and 51 µs after**. Of the 51, an estimated 15 are the Huffman tables, the cold
+templates and the other fixed costs of a small scan. The parts of the change were not timed apart. An HTTP load in those runs
+is omitted: its generator opened a connection for each waiting request, and both versions spent most of their time in handshakes.
+
+## What failed
+
+**The first version stopped a 12-core node at 5 to 6 million spans/s, where the old one reached 8.** A trace showed scans waiting
+for the append lock for 4 s in each second, although that was held for only 27% of the time. An unlock puts the next holder in the
+unlocking processor's `runnext` slot. A request's goroutine used to block right afterwards, but a worker goes on. An idle processor
+takes that slot only after sleeping 3 µs, which the [timer slack](wake-ups.md) makes 1 ms. Workers now yield between tasks from
+four processors on, and the waits fell to 0.17 s.
+
+Reading 112 KiB of each ready connection in turn left many large requests half received, and growing their buffers took 7% of a
+profile. A connection now has a turn of 1 MiB.
+
+Not built: a TLS record layer of our own would save two copies, at most 3%, for a second implementation of security code. Inflating
+is [within about 1.5 times its floor](gzip-decoder.md), and was left alone.
+
+## Why idle nodes queued requests
+
+[On real machines](where-the-time-goes.md), two nodes queued requests for seconds on 0.5 to 0.8 cores. I sent 417,000 spans/s to one
+node, and stopped its peers with signals for a growing share of the time. These are single runs on a busy machine.
+
+| Case | p99 of each second |
+|---|---|
+| Before, both peers slow | Rising to 4.4 s, on 0.5 cores with `GOMAXPROCS=1`, and then refusals |
+| Before, only the follower slow | Rising to 907 ms, until a hedge happened to win |
+| Before, both peers paused once for 0.9 s | 82 ms again in the second after the backlog, so admission has no lasting slow state |
+| Now, either peer slow | 41 to 68 ms after the first second |
+
+So a **slow follower** produces the symptom, and a low `GOMAXPROCS` is its effect: scans that queue raise the count. Commits are
+serial, and the hedge's delay followed their average, so a follower that slowed gradually was never left. A writer now prefers the
+follower with the lower lag. The real machines' followers were not recorded, so this is a reproduction and no proof.
+
+Two smaller causes: a request above a new socket's 64 KiB window waited for a second read interval. The batch now polls
+again for it, and the p50 of those runs is 22 to 27 ms instead of 27 to 57. And after idling, the processors returned in three
+steps of 100 ms. They now return in one.
