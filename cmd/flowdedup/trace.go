@@ -110,7 +110,7 @@ func (c *traceCommand) warnOfLateSpans(ctx context.Context, client *api.Client, 
 	}
 	for _, window := range explanation.Windows {
 		if window.HasLateSpans && window.WindowStart.Equal(windowStart) {
-			fmt.Fprintln(os.Stderr, "Warning: spans of this trace arrived after its window and are not stored. "+
+			fmt.Fprintln(os.Stderr, "Warning: spans of this trace arrived after its window and are not part of it. "+
 				"--late prints the recent ones, and `flowdedup late` counts them and their errors by service.")
 		}
 	}

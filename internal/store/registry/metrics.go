@@ -37,6 +37,8 @@ func newCollector(service *Service) *collector {
 		func(s *ShardState) float64 { return float64(s.Totals.IncompleteCount) })
 	addMetric(prometheus.CounterValue, "linked_traces_total", "Members added to groups by links.",
 		func(s *ShardState) float64 { return float64(s.Totals.LinkedCount) })
+	addMetric(prometheus.CounterValue, "kept_traces_total", "Kept traces and the members of their groups.",
+		func(s *ShardState) float64 { return float64(s.Totals.KeptCount) })
 	addMetric(prometheus.CounterValue, "groups_truncated_total", "Groups that reached a limit.",
 		func(s *ShardState) float64 { return float64(s.Totals.TruncatedCount) })
 	addMetric(prometheus.GaugeValue, "unresolved_links", "Link targets that are missing from their groups.",
