@@ -119,7 +119,10 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		m.applyLinks(version, body.Links, body.Finished, body.Time)
 	}
 	for _, bucket := range body.LossyBuckets {
-		m.markLoss(model.TimeRange{From: bucket, To: bucket + 1})
+		if (RecordKey{Bucket: bucket}).IsKept(m.settings) {
+			bucket -= keptOffset
+		}
+		m.editBucket(bucket).MayHaveLostSpans = true
 	}
 	if body.LossyRange != nil {
 		m.addLossyRange(*body.LossyRange)
