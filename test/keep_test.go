@@ -60,7 +60,7 @@ func TestPinKeepsATraceWithItsGroupAndLateSpansBeyondTheLookback(t *testing.T) {
 
 func TestKeepRuleKeepsMatchesUpToItsLimitFromItsEffectiveTime(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{})
+	c, backend := startExportingCluster(t)
 	node, agent := c.Nodes[0], harness.StartAgent(t, "--endpoint", c.Nodes[1].OTLPGRPC)
 	listPayments := func(first, count int, merchant string) (spans []harness.Span) {
 		for number := first; number < first+count; number++ {
@@ -108,4 +108,19 @@ func TestKeepRuleKeepsMatchesUpToItsLimitFromItsEffectiveTime(t *testing.T) {
 		parameters.Set("after", page.Next)
 	}
 	require.Equal(t, otlptest.ListSpans(t, harness.BuildTraces(matches...)), stored)
+	harness.WaitUntil(t, func(context.Context) error {
+		backend.mutex.Lock()
+		defer backend.mutex.Unlock()
+		for _, span := range matches {
+			if len(backend.deliveries[span.Trace]) != 1 {
+				return fmt.Errorf("trace %s is exported as %v, expected once", span.Trace, backend.deliveries[span.Trace])
+			}
+		}
+		return nil
+	})
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	exported := backend.deliveries[matches[19].Trace][0]
+	require.Equal(t, "kept", exported["flowdedup.role"])
+	require.NotContains(t, exported, api.FingerprintKey)
 }
