@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/assembly/traffic"
@@ -240,4 +241,27 @@ func measureHeapSize() float64 {
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	return float64(statistics.HeapInuse)
+}
+
+// BenchmarkClaims times one shard's report of a node of 48, at 3,000,000 traces per second and 400,000 flows.
+func BenchmarkClaims(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	flows, output := rand.NewZipf(random, 1.01, 1, 25_000), &intervalOutput{}
+	for range 100 {
+		decisions := make([]decision, 200)
+		for index := range decisions {
+			decisions[index].fingerprint = xxh3.HashString128(fmt.Sprint(flows.Uint64())).Bytes()
+			decisions[index].duration = model.EncodeDuration(time.Duration(1e7 * (1 + random.ExpFloat64())))
+		}
+		output.addDecisions(decisions, 1)
+	}
+	source := &testCluster{state: &state.State{}}
+	combiner := reporter{Service: &Service{settings: model.Settings{ShardCount: 1}, config: Config{View: source}}}
+	claimCount := 0
+	for b.Loop() {
+		report, err := combiner.buildReport(b.Context(), reportPlan{partitions: []*partition{{}}, outputs: []*intervalOutput{output}})
+		require.NoError(b, err)
+		claimCount += len(report.Claims)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(claimCount), "ns/claim")
 }

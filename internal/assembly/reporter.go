@@ -10,7 +10,6 @@ import (
 
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
-	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -18,7 +17,7 @@ import (
 
 const (
 	// maxReportEntries is the number of claims and late counts at which a report takes no more partitions.
-	maxReportEntries = 16384
+	maxReportEntries = 64 << 10
 	reportTimeout    = 30 * time.Second
 )
 
@@ -29,8 +28,6 @@ var errCursorRegressed = errors.New("a shard needs reports that it had acknowled
 type reporter struct {
 	*Service
 	shard model.Shard
-	// lastClaimCount is the size of the previous report, for which the next one allocates.
-	lastClaimCount int
 	// traffic is that of the last report.
 	traffic traffic.Combiner
 }
@@ -122,12 +119,12 @@ func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
 // buildReport combines the outputs of a prefix of plan.partitions.
 func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Report, error) {
 	report := &model.Report{Range: plan.timeRange}
-	capacity := r.lastClaimCount + r.lastClaimCount/8
-	claims := claimSet{claims: make([]model.Claim, 0, capacity), indexes: make(map[model.Fingerprint]int32, capacity)}
+	claims := claimSets.Get().(*claimSet)
+	defer claimSets.Put(claims)
 	late := map[summary.ServiceHash]*lateService{}
 	r.traffic = traffic.Combiner{Shard: r.shard, From: plan.timeRange.From}
 	for index, p := range plan.partitions {
-		if len(claims.claims)+len(late) >= maxReportEntries {
+		if len(claims.flows)+len(late) >= maxReportEntries {
 			break
 		}
 		report.Partitions = append(report.Partitions, p.id)
@@ -152,9 +149,7 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		}
 		r.mergeLateServices(late, p.id, output)
 	}
-	report.Claims, r.lastClaimCount = claims.claims, len(claims.claims)
-	hashsort.Sort(report.Claims, func(claim *model.Claim) uint64 { return claim.Fingerprint.GetLeadingBits() },
-		func(a, b model.Claim) int { return a.Fingerprint.Compare(b.Fingerprint) })
+	report.Claims = claims.takeClaims()
 	var err error
 	report.Traffic, err = r.traffic.BuildReport(ctx, r.readSpanNames, r.config.Gate.YieldToRequests)
 	if err == nil {
@@ -184,34 +179,3 @@ func (r *reporter) mergeLateServices(
 	}
 }
 
-// claimSet combines decisions into one claim for each fingerprint.
-type claimSet struct {
-	claims  []model.Claim
-	indexes map[model.Fingerprint]int32
-}
-
-func (s *claimSet) addDecisions(decisions []decision) {
-	for index := range decisions {
-		added := &decisions[index]
-		claimIndex, isKnown := s.indexes[added.fingerprint]
-		if !isKnown {
-			claimIndex = int32(len(s.claims))
-			s.indexes[added.fingerprint] = claimIndex
-			s.claims = append(s.claims,
-				model.Claim{Fingerprint: added.fingerprint, IsComplete: added.isComplete, Trace: added.trace})
-		}
-		claim := &s.claims[claimIndex]
-		if added.hasExternalParent && !claim.HasExternalParent {
-			claim.Trace, claim.HasExternalParent = added.trace, true
-		} else if added.trace.Start <= claim.Trace.Start && added.hasExternalParent == claim.HasExternalParent &&
-			added.trace.Compare(claim.Trace) < 0 {
-			claim.Trace = added.trace
-		}
-		claim.TraceCount++
-		claim.ErrorCount += uint64(convertToInt(added.hasError))
-		claim.RootErrorCount += uint64(convertToInt(added.hasRootError))
-		if added.duration != model.NoDuration {
-			claim.Durations.Add(added.duration.GetBinIndex(), 1)
-		}
-	}
-}
