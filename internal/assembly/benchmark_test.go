@@ -39,7 +39,7 @@ type loadConfig struct {
 // getPeakConfig returns a node's share of 6,000,000 spans per second on 32 nodes.
 func getPeakConfig() loadConfig { return loadConfig{8, 3500, 32, 5000, 5 * time.Minute} }
 
-// periodicLoad is an endless input for one partition. It has about 6.7 spans per trace and 2 per run,
+// periodicLoad is an endless input for one partition. It has about 6.7 spans per trace and 2.8 per run,
 // and 40,000 flows with Zipf popularity.
 type periodicLoad struct {
 	settings model.Settings
@@ -51,7 +51,7 @@ type periodicLoad struct {
 
 func newPeriodicLoad(config loadConfig) *periodicLoad {
 	random := rand.New(rand.NewPCG(1, 2))
-	flows := rand.NewZipf(random, 1.1, 1, 40_000)
+	flows := rand.NewZipf(random, 1.1, 20, 40_000)
 	h := newHistory(model.Settings{
 		Window: 30 * time.Second, Lookback: config.lookback, Bucket: 10 * time.Minute, EpochLength: time.Second,
 		ReportInterval: 5 * time.Second, PartitionCount: 1, ShardCount: 16,
@@ -63,12 +63,14 @@ func newPeriodicLoad(config loadConfig) *periodicLoad {
 		for index := range spans {
 			parent := uint64(min(index, 1+flow.IntN(index+1)))
 			spans[index] = summary.Span{ID: uint64(index+1) * idFactor, ParentID: parent * idFactor, Label: flow.Uint64()}
+			spans[index].Class = summary.Class(summary.ServerKind + index%2)
 			load.labels[spans[index].Label] = true
 		}
 		load.spansPerEpoch += float64(len(spans)) / loadPeriod
 		for start := random.IntN(1000 * loadPeriod); len(spans) > 0; {
-			count, arrival := min(len(spans), pickElement(random, 1, 2, 2, 4)), start+random.IntN(config.spreadMilliseconds)
+			count, arrival := min(len(spans), pickElement(flow, 1, 2, 4, 6)), start+random.IntN(config.spreadMilliseconds)
 			added := delivery{id: newTraceID(number), arrival: model.Time(arrival % (1000 * loadPeriod)), spans: spans[:count]}
+			added.service, added.duration = fmt.Sprint(spans[0].Label%1400), time.Duration(1e7*random.ExpFloat64())
 			added.id[1] = byte(arrival / (1000 * loadPeriod))
 			added.position.Stream = model.StreamID(1 + random.IntN(config.streamCount))
 			h.deliveries, spans = append(h.deliveries, added), spans[count:]
@@ -119,7 +121,7 @@ type benchmarkSource struct {
 
 func (s *benchmarkSource) VisitNames(_ context.Context, _ []traffic.Example, visit func(traffic.SpanName)) error {
 	for label := range s.labels {
-		visit(traffic.SpanName{Label: label, Name: "operation"})
+		visit(traffic.SpanName{Label: label, Service: fmt.Sprint(label % 1400), Name: "operation"})
 	}
 	return nil
 }

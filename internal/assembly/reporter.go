@@ -178,4 +178,3 @@ func (r *reporter) mergeLateServices(
 		totals[hash].count.Merge(&source.count)
 	}
 }
-

@@ -298,16 +298,6 @@ func (d *digest) add(other digest) {
 	d.high += other.high + carry
 }
 
-func hashWords(first, second uint64, sum digest) digest {
-	var input [32]byte
-	binary.LittleEndian.PutUint64(input[0:], first)
-	binary.LittleEndian.PutUint64(input[8:], second)
-	binary.LittleEndian.PutUint64(input[16:], sum.low)
-	binary.LittleEndian.PutUint64(input[24:], sum.high)
-	hash := xxh3.Hash128(input[:])
-	return digest{low: hash.Lo, high: hash.Hi}
-}
-
 // compareSpans returns zero for copies.
 func compareSpans(a, b *summary.Span) int {
 	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.ParentID, b.ParentID),

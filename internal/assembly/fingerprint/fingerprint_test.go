@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"pgregory.net/rapid"
 
 	"flowdedup/internal/otlp/summary"
@@ -209,6 +211,17 @@ func TestEverySpanOfALargeTraceCounts(t *testing.T) {
 		require.Equal(t, shape, hasher.Compute(slices.Concat(spans, spans), &model.IdentityRules{}), name)
 		spans[0].Label++
 		require.NotEqual(t, shape.Fingerprint, hasher.Compute(spans, &model.IdentityRules{}).Fingerprint, name)
+	}
+}
+
+func TestHashWordsIsXXH3(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		words := [...]uint64{random.Uint64() >> random.IntN(65), random.Uint64(), random.Uint64(), random.Uint64()}
+		input, err := binary.Append(nil, binary.LittleEndian, words)
+		require.NoError(t, err)
+		expected := xxh3.Hash128(input)
+		require.Equal(t, digest{expected.Lo, expected.Hi}, hashWords(words[0], words[1], digest{words[2], words[3]}))
 	}
 }
 

@@ -1,16 +1,20 @@
 package traffic
 
 import (
+	"math"
+	"slices"
+
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
 )
 
 const (
-	// lookupBatchSize is the number of lookups whose cache misses overlap.
-	lookupBatchSize  = 128
-	recentSampleBits = 10
+	// lookupBatchSize is the number of lookups that share a lock.
+	lookupBatchSize  = 64
+	recentSampleBits = 8
 
+	indexBits      = 20
 	binBits        = 4
 	countBits      = 8
 	maxSampleCount = 1<<countBits - 1
@@ -25,6 +29,15 @@ type sample struct {
 
 func (s sample) getIndex() uint32 { return s.fields >> (binBits + countBits) }
 
+// openSample is a sample that a Collector may extend.
+type openSample struct {
+	// key has the shard, the index and the bin, from the highest bits down.
+	key, count uint32
+	seconds    float32
+}
+
+func (s openSample) getShard() uint32 { return s.key >> (indexBits + binBits) }
+
 // Samples holds spans in the order of their shards. It is immutable.
 type Samples struct {
 	table   *Table
@@ -36,12 +49,14 @@ type Samples struct {
 // GetMemorySize returns the bytes that s references, without the table.
 func (s *Samples) GetMemorySize() int { return 8*len(s.samples) + 4*len(s.shardStarts) }
 
-// lookup is a span whose series has not been looked up.
+// lookup is a span and, after flushLookups, its series.
 type lookup struct {
 	id       seriesID
 	hash     uint64
 	duration model.SpanDuration
 	origin   int32
+	reference
+	isMiss bool
 }
 
 // Collector turns spans into Samples. It keeps its buffers, and is not safe for concurrent use.
@@ -49,13 +64,13 @@ type Collector struct {
 	table  *Table
 	locate func(origin int32) Example
 
+	// slots is table.slots as of the last lookups. It is only prefetched.
+	slots       []slot
 	lookups     [lookupBatchSize]lookup
 	lookupCount int
-	samples     []sample
-	// shards has the shard of each of samples.
-	shards []uint16
-	// recent is a direct-mapped table from a series and a bin to the index of its last sample. It may be stale.
-	recent [1 << recentSampleBits]uint32
+	samples     []openSample
+	// recent is a direct-mapped cache of the samples that are not in samples yet. It combines frequent spans.
+	recent [1 << recentSampleBits]openSample
 }
 
 // Begin sets the table for the following spans. locate gets their origins, until the next TakeSamples.
@@ -68,6 +83,7 @@ func (c *Collector) AddSpan(kind Kind, span *summary.Span, origin int32) {
 	added := c.addLookup()
 	added.id = seriesID{subject: span.Label, service: span.Service, kind: kind, class: span.Class}
 	added.duration, added.origin = span.Duration, origin
+	c.startLookup(added)
 }
 
 // AddEdge counts a call. Both spans must be passed to AddSpan too.
@@ -78,6 +94,7 @@ func (c *Collector) AddEdge(client, server *summary.Span) {
 		added.id.class = summary.NewClass(0, summary.ErrorStatus)
 	}
 	added.duration = server.Duration
+	c.startLookup(added)
 }
 
 func (c *Collector) addLookup() *lookup {
@@ -88,37 +105,42 @@ func (c *Collector) addLookup() *lookup {
 	return &c.lookups[c.lookupCount-1]
 }
 
-func (c *Collector) flushLookups() {
-	table, lookups, missCount := c.table, c.lookups[:c.lookupCount], 0
-	table.mutex.RLock()
-	for index := range lookups {
-		lookups[index].hash = lookups[index].id.getHash()
-		prefetch.LoadValue(&table.slots[table.getHome(lookups[index].hash)])
-	}
-	for index := range lookups {
-		if found := table.findSlot(lookups[index].hash); found.hash != 0 && !found.needsExample {
-			c.addSample(found, &lookups[index])
-		} else {
-			lookups[missCount] = lookups[index]
-			missCount++
-		}
-	}
-	table.mutex.RUnlock()
-	if c.lookupCount = 0; missCount > 0 {
-		c.addMisses(lookups[:missCount])
+// startLookup lets the cache miss overlap with the caller's work.
+func (c *Collector) startLookup(added *lookup) {
+	added.hash = added.id.getHash()
+	if len(c.slots) > 0 {
+		prefetch.LoadValue(&c.slots[added.hash*c.table.seed>>32&uint64(len(c.slots)-1)].hash)
 	}
 }
 
-// addMisses keeps the newest example of a series. The logs retain that as long as any of its samples is unreported.
-func (c *Collector) addMisses(misses []lookup) {
+func (c *Collector) flushLookups() {
+	table, lookups, hasMisses := c.table, c.lookups[:c.lookupCount], false
+	table.mutex.RLock()
+	for index := range lookups {
+		found := table.findSlot(lookups[index].hash)
+		lookups[index].reference, lookups[index].isMiss = found.reference, !found.isNamed
+		hasMisses = hasMisses || !found.isNamed
+	}
+	c.slots, c.lookupCount = table.slots, 0
+	table.mutex.RUnlock()
+	if hasMisses {
+		c.resolveMisses(lookups)
+	}
+	c.addSamples(lookups)
+}
+
+// resolveMisses keeps the newest example of a series. The logs retain that as long as any of its samples is unreported.
+func (c *Collector) resolveMisses(lookups []lookup) {
 	table := c.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	for index := range misses {
-		found := table.findOrAddSeries(misses[index].id)
-		c.addSample(found, &misses[index])
-		if found.needsExample {
-			example := c.locate(misses[index].origin)
+	for index := range lookups {
+		if !lookups[index].isMiss {
+			continue
+		}
+		found := table.findOrAddSeries(lookups[index].id)
+		if lookups[index].reference = found.reference; !found.isNamed {
+			example := c.locate(lookups[index].origin)
 			if known, isKnown := table.examples[found.hash]; !isKnown || example.Position.Epoch > known.Position.Epoch {
 				table.examples[found.hash] = example
 			}
@@ -126,21 +148,22 @@ func (c *Collector) addMisses(misses []lookup) {
 	}
 }
 
-func (c *Collector) addSample(series *slot, source *lookup) {
-	nanoseconds, count := source.duration.GetNanoseconds(), uint32(len(c.samples))
-	fields := (series.index<<binBits | uint32(findBin(nanoseconds, source.id.kind == Edge))) << countBits
-	samples, shards := append(c.samples, sample{fields: fields}), append(c.shards, series.shard)
-	// The spans go to the new sample unless a recent one has room. A branch on that would be unpredictable.
-	recent := &c.recent[(fields+uint32(series.shard))*0x9e3779b1>>(32-recentSampleBits)]
-	index := min(*recent, count)
-	if (samples[index].fields+1^fields)>>countBits|uint32(shards[index]^series.shard)|
-		(samples[index].fields^fields)>>countBits != 0 {
-		index = count
+func (c *Collector) addSamples(lookups []lookup) {
+	count := len(c.samples)
+	samples := slices.Grow(c.samples, len(lookups))[:count+len(lookups)]
+	for index := range lookups {
+		source := &lookups[index]
+		nanoseconds := source.duration.GetNanoseconds()
+		key := uint32(source.shard)<<(indexBits+binBits) | source.index<<binBits | findBin(nanoseconds, source.id.kind)
+		recent := &c.recent[key*0x9e3779b1>>(32-recentSampleBits)]
+		// isEvicted is all ones if the recent sample has another key or no room. A branch would be unpredictable.
+		isEvicted := uint32(-uint64(recent.key^key|(recent.count+1)>>countBits) >> 32)
+		samples[count] = *recent
+		count += int(-recent.count & isEvicted >> 31)
+		seconds := math.Float32frombits(math.Float32bits(recent.seconds) &^ isEvicted)
+		*recent = openSample{key, recent.count&^isEvicted + 1, seconds + float32(nanoseconds)*1e-9}
 	}
-	samples[index].fields++
-	samples[index].seconds += float32(float64(nanoseconds) * 1e-9)
-	count = max(count, index+1)
-	*recent, c.samples, c.shards = index, samples[:count], shards[:count]
+	c.samples = samples[:count]
 }
 
 // TakeSamples removes and returns the spans that have been added. It returns nil if there are none.
@@ -149,18 +172,24 @@ func (c *Collector) TakeSamples() *Samples {
 		return nil
 	}
 	c.flushLookups()
+	for index, open := range &c.recent {
+		if open.count > 0 {
+			c.samples, c.recent[index] = append(c.samples, open), openSample{}
+		}
+	}
 	starts := make([]int32, len(c.table.shards)+2)
-	for _, shard := range c.shards {
-		starts[shard+2]++
+	for _, open := range c.samples {
+		starts[open.getShard()+2]++
 	}
 	for index := range starts[1:] {
 		starts[index+1] += starts[index]
 	}
 	sorted := make([]sample, len(c.samples))
-	for index, shard := range c.shards {
-		sorted[starts[shard+1]] = c.samples[index]
-		starts[shard+1]++
+	for _, open := range c.samples {
+		end := &starts[open.getShard()+1]
+		sorted[*end] = sample{fields: open.key<<countBits | open.count, seconds: open.seconds}
+		*end++
 	}
-	c.samples, c.shards = c.samples[:0], c.shards[:0]
+	c.samples = c.samples[:0]
 	return &Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1]}
 }

@@ -82,8 +82,8 @@ func (t *Table) setNames(requested map[uint64]Example, names map[uint64]string, 
 		if isFound {
 			named.name = copyName(name)
 		}
-		found.needsExample = !isFound && (named.subject != overflowSubject || !t.services[named.service].isNamed)
-		if !found.needsExample || t.examples[hash] == example {
+		found.isNamed = isFound || named.subject == overflowSubject && t.services[named.service].isNamed
+		if found.isNamed || t.examples[hash] == example {
 			delete(t.examples, hash)
 		}
 	}

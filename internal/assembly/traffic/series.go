@@ -72,15 +72,13 @@ func (k Kind) ListBounds() (bounds []time.Duration) {
 	return bounds
 }
 
-// findBin returns the number of bounds that are below nanoseconds.
-func findBin(nanoseconds uint64, isEdge bool) int {
-	nanoseconds = max(nanoseconds, 1) - 1
-	bin := min(bits.Len64(nanoseconds/uint64(firstOperationBound)), operationBoundCount)
-	edgeBin := min(bits.Len64(nanoseconds/uint64(firstEdgeBound)), edgeBoundCount)
-	if isEdge {
-		bin = edgeBin
+// findBin returns the number of the bounds of kind that are below nanoseconds.
+func findBin(nanoseconds uint64, kind Kind) uint32 {
+	units, boundCount := (max(nanoseconds, 1)-1)/uint64(firstOperationBound), operationBoundCount
+	if edgeUnits := units / uint64(firstEdgeBound/firstOperationBound); kind == Edge {
+		units, boundCount = edgeUnits, edgeBoundCount
 	}
-	return bin
+	return uint32(min(bits.Len64(units), boundCount))
 }
 
 func appendSeries(data []byte, s *Series) []byte {

@@ -56,15 +56,15 @@ type entry struct {
 // reference locates an entry: Table.shards[shard][index].
 type reference struct {
 	index uint32
-	shard uint16
+	shard uint8
 }
 
 // slot is empty if hash is zero.
 type slot struct {
 	hash uint64
 	reference
-	// needsExample is true until an operation has its names.
-	needsExample bool
+	// isNamed is true in a used slot, unless that has an operation whose names have not been read.
+	isNamed bool
 }
 
 // service is a service of a Table.
@@ -96,7 +96,7 @@ type Table struct {
 	isNearlyFull bool
 }
 
-// NewTable returns an empty table. A quarter of its seriesLimit is reserved for the services' overflow series.
+// NewTable returns an empty table for up to 256 shards. A quarter of seriesLimit is reserved for overflow series.
 func NewTable(shardCount, seriesLimit int, now model.Time) *Table {
 	return &Table{
 		createdAt: now, seriesLimit: seriesLimit, seed: rand.Uint64() | 1, naming: make(chan struct{}, 1),
@@ -139,7 +139,7 @@ func (t *Table) findOrAddSeries(id seriesID) *slot {
 	if found.hash != 0 {
 		return found
 	}
-	shard := uint16(uint64(id.service) % uint64(len(t.shards)))
+	shard := uint8(uint64(id.service) % uint64(len(t.shards)))
 	known := t.services[id.service]
 	ownLimit := t.seriesLimit - t.seriesLimit/4
 	switch {
@@ -160,7 +160,7 @@ func (t *Table) findOrAddSeries(id seriesID) *slot {
 	return t.addEntry(id, shard)
 }
 
-func (t *Table) addEntry(id seriesID, shard uint16) *slot {
+func (t *Table) addEntry(id seriesID, shard uint8) *slot {
 	if t.seriesCount++; 2*t.seriesCount > len(t.slots) {
 		previous := t.slots
 		t.slots = make([]slot, 2*len(previous))
@@ -172,7 +172,7 @@ func (t *Table) addEntry(id seriesID, shard uint16) *slot {
 	}
 	added := t.findSlot(id.getHash())
 	added.hash, added.reference = id.getHash(), reference{index: uint32(len(t.shards[shard])), shard: shard}
-	added.needsExample = id.kind != Edge && id.service != otherServices
+	added.isNamed = id.kind == Edge || id.service == otherServices
 	t.shards[shard] = append(t.shards[shard], entry{seriesID: id, name: OverflowName})
 	return added
 }
@@ -189,7 +189,7 @@ func (t *Table) describeEntry(source *entry) (series Series, isFinal bool) {
 		series.Service = own.name
 	}
 	if source.kind != Edge || source.subject == overflowSubject {
-		return series, own.isNamed && !t.findSlot(source.getHash()).needsExample
+		return series, own.isNamed && t.findSlot(source.getHash()).isNamed
 	}
 	client := t.services[summary.ServiceHash(source.subject)]
 	if client.isNamed {
