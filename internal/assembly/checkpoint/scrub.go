@@ -18,6 +18,8 @@ const (
 	scrubPause = 2 * time.Second
 	// uncachedScrubInterval is the time between the passes that bypass the page cache, which hides damage on the disk.
 	uncachedScrubInterval = 30 * time.Second
+	// directAlignment is that of host.EnableDirectIO. A buffer of bufferpool that is at least as large has it.
+	directAlignment = 4096
 )
 
 // runScrub verifies the written segments repeatedly, until ctx ends.
@@ -34,10 +36,8 @@ func (s *Store) scrubPacks(ctx context.Context, isUncached bool) {
 	pacer, segments := host.NewReadPacer(scrubRate), s.groupSegmentsByPack()
 	packs := slices.SortedFunc(maps.Keys(segments), func(a, b *pack) int { return cmp.Compare(a.path, b.path) })
 	for index := 0; index < len(packs) && ctx.Err() == nil; index++ {
-		if s.config.Gate.YieldToRequests(); isUncached {
-			host.DropCachedPages(s.config.Disk, packs[index].path)
-		}
-		s.verifyPack(packs[index], segments[packs[index]])
+		s.config.Gate.YieldToRequests()
+		s.verifyPack(packs[index], segments[packs[index]], isUncached)
 		pacer.WaitAfterRead(ctx, packs[index].size)
 	}
 }
@@ -57,10 +57,16 @@ func (s *Store) groupSegmentsByPack() map[*pack][]*Segment {
 }
 
 // verifyPack reads stored at once, and its segments one by one only if that fails.
-func (s *Store) verifyPack(stored *pack, segments []*Segment) {
-	data := bufferpool.Get(int(stored.size))
+func (s *Store) verifyPack(stored *pack, segments []*Segment, isUncached bool) {
+	data := bufferpool.Get(int(stored.size+directAlignment-1) &^ (directAlignment - 1))
 	defer bufferpool.Put(data)
-	isReadable := stored.readAt(data, 0) == nil
+	isReadable := isUncached && stored.readDirectly(data)
+	if !isReadable {
+		if isUncached {
+			host.DropCachedPages(stored.disk, stored.path)
+		}
+		isReadable = stored.readAt(data[:stored.size], 0) == nil
+	}
 	for _, segment := range segments {
 		var err error
 		if offset := segment.location.Load().offset; isReadable && offset+int64(segment.Size) <= stored.size {
@@ -78,6 +84,19 @@ func (s *Store) verifyPack(stored *pack, segments []*Segment) {
 			s.restoreSyncedRange(segment)
 		}
 	}
+}
+
+// readDirectly reports whether it has read the whole file into data. It neither fills the page cache, which costs
+// several times the rest of a scrub, nor evicts what lookups read.
+func (p *pack) readDirectly(data []byte) bool {
+	file, err := p.disk.Open(p.path)
+	if err != nil {
+		return false
+	}
+	host.EnableDirectIO(file)
+	count, _ := file.ReadAt(data, 0) // data extends past the end of the file.
+	_ = file.Close()                 // The file was only read.
+	return int64(count) >= p.size
 }
 
 func (s *Store) restoreSyncedRange(segment *Segment) {

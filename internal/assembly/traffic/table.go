@@ -139,11 +139,10 @@ func (t *Table) findOrAddSeries(id seriesID) *slot {
 	if found.hash != 0 {
 		return found
 	}
-	shard := uint8(uint64(id.service) % uint64(len(t.shards)))
-	known := t.services[id.service]
-	ownLimit := t.seriesLimit - t.seriesLimit/4
+	shard, ownLimit := uint8(uint64(id.service)%uint64(len(t.shards))), t.seriesLimit-t.seriesLimit/4
 	switch {
-	case id.subject != overflowSubject && (t.seriesCount >= ownLimit || known.seriesCount >= maxServiceSeries):
+	case id.subject != overflowSubject &&
+		(t.seriesCount >= ownLimit || t.services[id.service].seriesCount >= maxServiceSeries):
 		id.subject = overflowSubject
 		return t.findOrAddSeries(id)
 	case t.seriesCount >= t.seriesLimit:
@@ -153,6 +152,7 @@ func (t *Table) findOrAddSeries(id seriesID) *slot {
 			return found
 		}
 	default:
+		known := t.services[id.service]
 		known.seriesCount++
 		t.services[id.service] = known
 		t.isNearlyFull = t.isNearlyFull || 4*t.seriesCount >= 3*ownLimit || 4*known.seriesCount >= 3*maxServiceSeries
