@@ -259,9 +259,9 @@ func BenchmarkClaims(b *testing.B) {
 	}
 	source := &testCluster{state: &state.State{}}
 	combiner := reporter{Service: &Service{settings: model.Settings{ShardCount: 1}, config: Config{View: source}}}
-	claimCount := 0
+	plan, claimCount := reportPlan{partitions: []*partition{{}}, outputs: []*intervalOutput{output}}, 0
 	for b.Loop() {
-		report, err := combiner.buildReport(b.Context(), reportPlan{partitions: []*partition{{}}, outputs: []*intervalOutput{output}})
+		report, err := combiner.buildReport(b.Context(), plan)
 		require.NoError(b, err)
 		claimCount += len(report.Claims)
 	}

@@ -9,6 +9,7 @@
 //     the start of its window and its last arrival. It classifies each run as in-window or late.
 //   - A retainedEpoch keeps an epoch's runs as they were read. A cohort lists those of the traces that
 //     opened in one epoch, and they are grouped by trace only when the whole cohort closes.
+//   - Closing a cohort also gives its distinct spans to package traffic.
 //   - A recorder writes closed windows, links and the positions of late spans to the segments of package checkpoint.
 //
 // The Service's scheduler feeds the engines, and one goroutine for each shard combines their

@@ -122,7 +122,8 @@ func generateSpans(random *rand.Rand) []summary.Span {
 		span := &spans[index]
 		span.ID, span.Label, span.PreviousLabel = 1+random.Uint64N(3), random.Uint64N(2), 2+random.Uint64N(2)
 		span.ParentID = span.ID - 1
-		span.Class = summary.NewClass(int32(summary.ServerKind+span.Label%2), int32(summary.ErrorStatus-min(random.IntN(10), 2)))
+		statusCode := summary.ErrorStatus - min(random.IntN(10), 2)
+		span.Class = summary.NewClass(int32(summary.ServerKind+span.Label%2), int32(statusCode))
 	}
 	return spans
 }

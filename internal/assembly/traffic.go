@@ -67,7 +67,8 @@ func (w *workspace) beginLateTraffic(input *epochInput, runs []indexedRun) {
 // readSpanNames is a traffic.NameReader.
 func (s *Service) readSpanNames(ctx context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error {
 	watermark := s.config.View.GetState().GetBodyWatermark()
-	examples = slices.DeleteFunc(examples, func(example traffic.Example) bool { return example.Position.Epoch < watermark })
+	examples = slices.DeleteFunc(examples,
+		func(example traffic.Example) bool { return example.Position.Epoch < watermark })
 	// A holder reads a request once for each call.
 	slices.SortFunc(examples, func(a, b traffic.Example) int {
 		return cmp.Or(cmp.Compare(a.Position.Epoch, b.Position.Epoch), cmp.Compare(a.Position.Ordinal, b.Position.Ordinal))

@@ -46,8 +46,9 @@ func (t *intervalTotals) expectSpan(series traffic.Series, duration time.Duratio
 
 func (t *intervalTotals) expectLateSpans(d delivery) {
 	for _, span := range d.spans {
-		name := formatSpanName(span.Label)
-		t.expectSpan(traffic.Series{Kind: traffic.LateOperation, Class: span.Class, Service: d.service, Name: name}, d.duration)
+		t.expectSpan(traffic.Series{
+			Kind: traffic.LateOperation, Class: span.Class, Service: d.service, Name: formatSpanName(span.Label),
+		}, d.duration)
 	}
 }
 
@@ -68,7 +69,8 @@ func (t *intervalTotals) expectTrace(h *history, spans []summary.Span) {
 	}
 	for _, span := range distinct {
 		duration := time.Duration(span.Duration.GetNanoseconds())
-		t.expectSpan(traffic.Series{Class: span.Class, Service: names[span.Service], Name: formatSpanName(span.Label)}, duration)
+		operation := traffic.Series{Class: span.Class, Service: names[span.Service], Name: formatSpanName(span.Label)}
+		t.expectSpan(operation, duration)
 		for _, id := range []uint64{span.ID, span.ParentID} {
 			index := slices.IndexFunc(distinct, func(other summary.Span) bool { return other.ID == id && other.IsExit() })
 			if index >= 0 && span.IsEntry() {
