@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
@@ -68,6 +70,25 @@ func TestLabelsFromTheSlotsOfASharedTemplateEqualThoseOfAParse(t *testing.T) {
 		}
 		require.NotContains(t, countSpansByTemplate(t, record), columns.Inline)
 	}
+}
+
+func TestDamagedSlotsOfASharedTemplateNeverPanic(t *testing.T) {
+	log, random := newColumnLog(NewVariationRules()), rand.New(rand.NewPCG(1, 9))
+	derivation, err := otlp.NewColumnScanner(log.rules, log.readDefinition)
+	require.NoError(t, err)
+	failureCount := 0
+	for range 200 {
+		span := EncodeSpan(1, 1, EncodeFixed64(7, 1), EncodeFixed64(8, 2), drawLabelFields(random, 0))
+		record, _ := log.checkRequest(t, EncodeRequest(span))
+		for bit := range 8 * min(len(record), 40) {
+			damaged := slices.Clone(record)
+			damaged[len(record)-1-bit/8] ^= 1 << (bit % 8)
+			if derivation.ScanRecord(damaged, new(summary.Batch)) != nil {
+				failureCount++
+			}
+		}
+	}
+	require.Positive(t, failureCount)
 }
 
 func TestValuesOfEveryLengthShareATemplate(t *testing.T) {

@@ -95,7 +95,11 @@ func expandBlock(buffer *[]byte, block []byte, maxSize int) (content []byte, err
 	if size > uint64(maxSize) {
 		return nil, fmt.Errorf("%w: a block has %d bytes, more than its request's %d", errCorrupt, size, maxSize)
 	}
-	switch content = block[1+prefixSize:]; Compression(block[0]) {
+	content = block[1+prefixSize:]
+	if len(content) > int(size) {
+		return nil, errCorrupt
+	}
+	switch Compression(block[0]) {
 	case uncompressed:
 	case S2:
 		content, err = decompressS2(buffer, content, int(size))

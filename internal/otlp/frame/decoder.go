@@ -196,8 +196,8 @@ func (d *Decoder) readContext(context columns.Reference, use role) ([]byte, erro
 	if found == inlineEntry {
 		return d.reader.GetLiterals(context), nil
 	}
-	if found.role != use {
-		return nil, fmt.Errorf("a group refers to entry %d, which lacks the role %d", context.EntryIndex, use)
+	if found.role != use || len(d.reader.GetLiterals(context)) > 0 {
+		return nil, fmt.Errorf("a group refers to entry %d, which has slots or lacks the role %d", context.EntryIndex, use)
 	}
 	return found.content, nil
 }

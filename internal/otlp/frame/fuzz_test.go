@@ -1,8 +1,10 @@
 package frame
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -67,7 +69,11 @@ func encodeColumn(content []byte) []byte {
 	if len(content) == 0 {
 		return nil
 	}
-	return append(binary.AppendUvarint([]byte{byte(columns.S2)}, uint64(len(content))), compressBlock(content)...)
+	block, compressed := binary.AppendUvarint([]byte{0}, uint64(len(content))), compressBlock(content)
+	if len(compressed) < len(content) {
+		block[0], content = byte(columns.S2), compressed
+	}
+	return append(block, content...)
 }
 
 func splitMessage(t testing.TB, message Message) (parts frameParts) {
@@ -217,6 +223,43 @@ func TestEditedFramesAreSummarizedCorrectlyOrNotAtAll(t *testing.T) {
 	require.Greater(t, min(malformedCount, declinedCount, summarizedCount), 1000)
 }
 
+// encodeLongLiterals returns a frame that ends with a block of zstd.
+func encodeLongLiterals(t testing.TB) *Frame {
+	var spans []byte
+	for index := range 40 {
+		spans = append(spans, otlptest.EncodeSpan(1, 1, otlptest.EncodeString(5, fmt.Sprint("name ", index)),
+			otlptest.EncodeFixed64(7, 1), otlptest.EncodeFixed64(8, 2),
+			otlptest.EncodeAttribute(9, "a", otlptest.EncodeString(1, fmt.Sprint(make([]int, index), index*index))))...)
+	}
+	frame := newTestNode(otlptest.NewVariationRules(), 0).newAgent(nil).encodeFrame(t, otlptest.EncodeRequest(spans))
+	require.Contains(t, string(frame.body), "\x28\xb5\x2f\xfd")
+	return frame
+}
+
+func TestNodeLogsNoCompressedLiteralsThatAreDamagedOrPadded(t *testing.T) {
+	node, frame := newTestNode(otlptest.NewVariationRules(), 0), joinMessage(BuildCompleteMessage(encodeLongLiterals(t)))
+	// receiveFrame extracts the spans of whatever the node would log.
+	for offset := bytes.Index(frame, []byte("\x28\xb5\x2f\xfd")) - 3; offset < len(frame); offset++ {
+		damaged := slices.Clone(frame)
+		damaged[offset] ^= 1 << (offset % 8)
+		_, _ = node.receiveFrame(t, damaged, node.NewQuota())
+		_, err := node.receiveFrame(t, frame[:offset], node.NewQuota())
+		require.ErrorContains(t, err, "malformed frame")
+	}
+	// This is a skippable frame of zstd, with 64 KiB.
+	padded := slices.Concat(frame, []byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 1, 0}, make([]byte, 1<<16))
+	_, err := node.receiveFrame(t, padded, node.NewQuota())
+	require.ErrorContains(t, err, "malformed frame")
+}
+
+func TestFrameIsRebuiltWhileTheLogHasFormatVersion5(t *testing.T) {
+	rules := otlptest.NewVariationRules()
+	rules.IsVersion5 = true
+	received := newTestNode(rules, 0).newAgent(nil).sendFrame(t, encodeLongLiterals(t))
+	require.Nil(t, received.payload.Data)
+	require.NotEmpty(t, received.request)
+}
+
 func FuzzRawFrames(f *testing.F) {
 	for seed := range uint64(4) {
 		_, message := buildSeedMessage(f, 1+seed*2)
@@ -224,6 +267,7 @@ func FuzzRawFrames(f *testing.F) {
 		f.Add(frame)
 		f.Add(frame[:len(frame)>>seed-1])
 	}
+	f.Add(joinMessage(BuildCompleteMessage(encodeLongLiterals(f))))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		node := newTestNode(otlptest.NewVariationRules(), 0)
 		_, _ = node.receiveFrame(t, frame, node.NewQuota())
@@ -265,8 +309,7 @@ func TestCraftedValuesThatAMatcherNeverReturnsAreDeclined(t *testing.T) {
 		parts := splitMessage(t, BuildCompleteMessage(frame))
 		binary.LittleEndian.PutUint32(parts.header[requestSizeOffset:], 1<<16)
 		edit(&parts)
-		received, err := agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
-		require.NoError(t, err)
+		received, _ := agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
 		return received.payload.Data != nil
 	}
 	// The attribute has 9 bytes beside a text of under 126 bytes, and 11 beside a longer one.
@@ -277,6 +320,9 @@ func TestCraftedValuesThatAMatcherNeverReturnsAreDeclined(t *testing.T) {
 			}), textSize)
 		}
 	}
+	require.False(t, isSummarized(func(p *frameParts) {
+		p.entrySizes[1], p.columns[literalColumn] = 1, append([]byte{1, 'x'}, p.columns[literalColumn]...)
+	}), "the resource's entry has no slot")
 	setParentID := func(p *frameParts) { p.columns[spanIDColumn][15] = 1 }
 	require.False(t, isSummarized(setParentID), "the template has no parent ID")
 }
