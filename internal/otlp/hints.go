@@ -52,16 +52,20 @@ func reduceHash(hash uint64, count int) uint64 {
 
 func getHintTag(key uint64) uint16 { return uint16(key >> 32) }
 
+func (t *hintTable) getBucket(key uint64) *atomic.Uint64 {
+	return &t.buckets[reduceHash(key, len(t.buckets))]
+}
+
 // findID returns the ID of the template of key, or else fallback.
 func (t *hintTable) findID(key uint64, fallback columns.EntryID) columns.EntryID {
-	bucket, id := t.buckets[reduceHash(key, len(t.buckets))].Load(), uint64(fallback)
-	if uint16(bucket>>48) == getHintTag(key) {
-		id = bucket >> 32
-	}
-	if uint16(bucket>>16) == getHintTag(key) {
-		id = bucket
-	}
-	return columns.EntryID(id)
+	return selectID(t.getBucket(key).Load(), key, fallback)
+}
+
+// selectID is findID within a bucket. It does not branch on the result.
+func selectID(bucket, key uint64, fallback columns.EntryID) columns.EntryID {
+	differences := bucket ^ uint64(getHintTag(key))*(1<<48|1<<16)
+	fallback ^= (fallback ^ columns.EntryID(bucket>>32)) & columns.EntryID((differences>>48-1)>>16)
+	return fallback ^ (fallback^columns.EntryID(bucket))&columns.EntryID((differences>>16&0xffff-1)>>16)
 }
 
 // findTemplate returns noTemplate if key has none.
@@ -70,7 +74,7 @@ func (t *hintTable) findTemplate(key uint64) *spanTemplate {
 }
 
 func (t *hintTable) addHint(key uint64, id columns.EntryID) {
-	bucket := &t.buckets[reduceHash(key, len(t.buckets))]
+	bucket := t.getBucket(key)
 	kept := bucket.Load()
 	if uint16(kept>>16) == getHintTag(key) {
 		kept >>= 32

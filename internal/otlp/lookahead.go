@@ -53,13 +53,15 @@ func (l *lookahead) readSpans() {
 		}
 		keys[count] = computeNameKeys(spans.getValue())
 	}
-	// These loops have no unpredictable branch, so their cache misses overlap.
-	var ids [lookaheadSpans]columns.EntryID
-	for index, key := range keys[:count] {
-		ids[index] = l.table.guessID(key)
+	// This is guessID, in loops so short that their cache misses overlap.
+	var buckets [lookaheadSpans][2]uint64
+	for index := range keys[:count] {
+		buckets[index][0] = l.table.getBucket(keys[index].withoutSize).Load()
+		buckets[index][1] = l.table.getBucket(keys[index].withSize).Load()
 	}
-	for index, id := range ids[:count] {
-		l.templates[index] = l.table.templates[id].Load()
+	for index := range keys[:count] {
+		id := selectID(buckets[index][0], keys[index].withoutSize, columns.Inline)
+		l.templates[index] = l.table.templates[selectID(buckets[index][1], keys[index].withSize, id)].Load()
 	}
 	for index := range 2*prefetchDistance + 1 {
 		l.templates[count+index] = noTemplate
