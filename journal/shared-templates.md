@@ -33,7 +33,30 @@ The pairs of times are for compressing and decompressing, in ns a span on a busy
 `go test ./internal/otlp/frame -run XXX -bench Frames -benchtime 1x` encodes 1.2 million spans once, and measures the last third. An epoch has 200,000 spans. *Target* is
 `gen --profile target` with 400 hosts and 200 services, *fleet* has 20,000 services on those hosts, and *names* has 1,200 services that share no span name.
 
-TABLES
+| Bytes a span, before and now | Sent by an agent | Logged from frames, with definitions | Logged directly, with definitions |
+|---|---|---|---|
+| Captured, 512 a request | 56.2, **44.8** | 56.3, **44.9** | 56.6, 49.1 |
+| Captured, 32 | 74.2, 60.6 | 73.0, 60.2 | 74.4, 66.6 |
+| Generated, 512 | 64.9, 60.9 | 64.1, 60.4 | 63.5, 59.8 |
+| Generated, 32 | 68.6, 65.8 | 65.6, 63.8 | 64.9, 62.8 |
+| Target | 81.5, 70.0 | 80.5, 69.7 | 80.5, 75.1 |
+| Fleet | 86.3, 74.6 | 84.6, 74.1 | 83.1, 78.4 |
+| Names | 83.4, 72.3 | 85.3, 74.0 | 85.0, 79.3 |
+
+A sent frame excludes gRPC's and TLS's own bytes.
+
+| ns a span on a busy machine, before and now | Node: frame | Node: scan and encoding | Agent |
+|---|---|---|---|
+| Captured, 512 a request | 120, 140 | 236, 270 | 565, 580 |
+| Captured, 32 | 261, 386 | 397, 397 | 1,076, 1,255 |
+| Generated, 512 | 93, 85 | 151, 181 | 380, 343 |
+| Generated, 32 | 148, 135 | 201, 216 | 624, 681 |
+| Target | 171, 176 | 257, 325 | 851, 971 |
+| Fleet | 312, 247 | 387, 517 | 1,191, 1,224 |
+| Names | 288, 282 | 519, 496 | 1,063, 1,232 |
+
+These are the CPU times of one run in which both builds shared a core, and repeated the last third three times. Such runs differ by up to 30%.
+**The bytes cost CPU time:** packing rows and zstd take what the other changes save, and the direct scan is about a fifth slower.
 
 ## What failed
 
