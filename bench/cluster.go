@@ -130,6 +130,7 @@ func (c *clusterOptions) buildLaunchers() (map[int][]string, error) {
 
 func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node, meter *meter) (result, error) {
 	checks := verify.Config{SampleSize: verifySampleSize, SealTimeout: o.Cluster.SealTimeout, Logger: slog.Default()}
+	checks.HasFaults = o.Cluster.KillNode
 	for _, node := range nodes {
 		endpoint := node.OTLPHTTP
 		if o.Load.Protocol == loadgen.ProtocolGRPC {
