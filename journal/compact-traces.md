@@ -39,4 +39,5 @@ Three nodes on four cores of a dedicated 32-core machine, with data in memory, 1
 | `--rate 300000 --flows 4000 --services 1400 --hosts 2000 --batch-links 1` | 513,000 | 81, 58, 57 | 46, 44, 41 | 3.1 | 1.79, 1.76, 1.72 |
 | `--profile target --rate 250000 --flows 40000 --hosts 200` | 144,000 | 139, 105, 98 | 85, 75, 75 | 8.7 | 4.8 |
 
-The target for bytes is met, and that of 20 µs is not. The time in which a stored trace is read was not measured. A read now rebuilds its spans, and decodes the blocks of its templates too.
+The target for bytes is met, and that of 20 µs is not. Readers pay a little, because they rebuild the spans and decode the blocks of their templates too. Side by side on a busy
+machine, streaming 2.7 GB of records as JSON took 19.5 and 20.5 CPU seconds instead of 17.3 and 16.9. Reading one trace took 14 ms instead of 12.
