@@ -148,6 +148,9 @@ func (r *indexRead) readFromHolder(ctx context.Context, peer transport.Peer, str
 
 // addResponse takes the results of a call to a holder or a relay, and returns its error.
 func (r *indexRead) addResponse(response *readRunsResponse, err error) error {
+	if err == nil && response.IsPacked {
+		err = response.unpackData()
+	}
 	if err != nil {
 		return err
 	}

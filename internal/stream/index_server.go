@@ -46,6 +46,8 @@ type readRunsResponse struct {
 	IsVersion4 []bool
 	// IsPartial is true if maxResponseSize has excluded a stream.
 	IsPartial bool `cbor:",omitempty"`
+	// IsPacked is true if the attachment has the result of summary.AppendPacked for each of Indexes with IsVersion4.
+	IsPacked bool `cbor:",omitempty"`
 	// readSize is the size of the runs that the holder has read for this response.
 	readSize int
 }
@@ -63,7 +65,7 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 	if len(request.Partitions) == 0 || int(slices.Max(request.Partitions)) >= partitionCount {
 		return nil, fmt.Errorf("partitions must be a non-empty list of numbers below %d", partitionCount)
 	}
-	response := &readRunsResponse{}
+	response := s.newRunsResponse(ctx)
 	pending, deadline := request.Streams, time.Now().Add(publicationWait)
 	s.repeatOnChange(ctx, publicationWait, func(state *state.State) bool {
 		if state.GetEpochRules(request.Last).GetVersion() == request.RulesVersion {
@@ -89,35 +91,31 @@ func (s *Service) appendStreamRuns(
 	ctx context.Context, response *readRunsResponse, id model.StreamID, extents []state.Extent,
 	partitions []model.Partition,
 ) {
-	var indexes []indexSizes
-	var isVersion4 []bool
-	var parts [][]byte
+	added := &readRunsResponse{IsPacked: response.IsPacked}
+	defer func() { response.readSize += added.readSize }()
 	for _, extent := range extents {
-		if response.readSize >= maxResponseSize || ctx.Err() != nil {
+		key := epochlog.Key{Stream: id, Epoch: extent.Epoch}
+		if response.readSize+added.readSize >= maxResponseSize || ctx.Err() != nil {
 			response.IsPartial = true
 			return
 		}
-		if isCatchingUp := len(indexes) > 0; isCatchingUp {
+		if isCatchingUp := len(added.Indexes) > 0; isCatchingUp {
 			s.config.Gate.YieldToRequests()
 		}
 		err := s.useRuns(id, extent, partitions, func(index epochlog.Index) error {
-			runs, sizes, err := index.ReadRuns(partitions)
-			if err == nil {
-				parts, response.readSize = append(parts, runs), response.readSize+len(runs)
-				indexes = append(indexes, indexSizes{Stream: id, Epoch: extent.Epoch, Sizes: sizes})
-				isVersion4 = append(isVersion4, !index.IsVersion3())
-			}
-			return err
+			return index.UseRuns(partitions, func(sections [][]byte) {
+				added.addIndex(indexRuns{key, sections, index.GetLayout(), index.IsVersion3()}, s.config.Gate)
+			})
 		})
 		if err != nil {
-			s.reportReadError(epochlog.Key{Stream: id, Epoch: extent.Epoch}, err)
+			s.reportReadError(key, err)
 			return
 		}
 	}
 	response.Streams = append(response.Streams, id)
-	response.Indexes = append(response.Indexes, indexes...)
-	response.IsVersion4 = append(response.IsVersion4, isVersion4...)
-	response.Parts = append(response.Parts, parts...)
+	response.Indexes = append(response.Indexes, added.Indexes...)
+	response.IsVersion4 = append(response.IsVersion4, added.IsVersion4...)
+	response.Parts = append(response.Parts, added.Parts...)
 }
 
 type listServicesRequest struct {

@@ -11,7 +11,7 @@ import (
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
-	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream/epochlog"
 )
@@ -55,14 +55,20 @@ func (s *Service) handleRelayRuns(ctx context.Context, request *relayRequest) (*
 	if slices.ContainsFunc(request.Partitions, func(p model.Partition) bool { return !key.Cell.HasPartition(p) }) {
 		return nil, fmt.Errorf("partitions must be in [%d, %d)", key.Cell.From, key.Cell.To)
 	}
-	if state.GetEpochRules(key.Last).GetVersion() != key.RulesVersion {
+	// The state may lack the rules of a released epoch.
+	if state.GetEpochRules(key.Last).GetVersion() != key.RulesVersion || key.First < state.GetIndexWatermark() {
 		return &readRunsResponse{}, nil
 	}
 	read, err := s.getCellRead(ctx, state, key)()
 	if err != nil {
 		return nil, err
 	}
-	return read.buildResponse(request.Partitions), nil
+	response := s.newRunsResponse(ctx)
+	response.Streams = slices.Collect(maps.Keys(read.isAnswered))
+	for _, runs := range read.selectRuns(state, request.Partitions) {
+		response.addIndex(*runs, s.config.Gate)
+	}
+	return response, nil
 }
 
 // getCellRead returns the cached read of key. If it must add one to a full cache, the oldest epochs are evicted.
@@ -100,30 +106,20 @@ func (s *Service) readCell(ctx context.Context, state *state.State, key relayKey
 	return read, s.runRead(ctx, read)
 }
 
-// buildResponse returns the runs of partitions from a finished read of a cell.
-func (r *indexRead) buildResponse(partitions []model.Partition) *readRunsResponse {
-	runsByKey, isVersion3 := map[epochlog.Key][][]byte{}, map[epochlog.Key]bool{}
+// selectRuns returns the runs of partitions from a finished read of a cell.
+func (r *indexRead) selectRuns(state *state.State, partitions []model.Partition) map[epochlog.Key]*indexRuns {
+	selected := map[epochlog.Key]*indexRuns{}
 	for epoch := range r.result.slices {
+		layout := summary.GetLayout(state.GetEpochRules(epoch))
 		for index, partition := range partitions {
 			for _, slice := range r.result.GetSlices(epoch, int(partition-r.cell.From)) {
 				key := epochlog.Key{Stream: slice.Stream, Epoch: epoch}
-				if runsByKey[key] == nil {
-					runsByKey[key] = make([][]byte, len(partitions))
+				if selected[key] == nil {
+					selected[key] = &indexRuns{key, make([][]byte, len(partitions)), layout, slice.isVersion3}
 				}
-				runsByKey[key][index], isVersion3[key] = slice.Runs, slice.isVersion3
+				selected[key].sections[index] = slice.Runs
 			}
 		}
 	}
-	response := &readRunsResponse{Streams: slices.Collect(maps.Keys(r.isAnswered))}
-	var data []byte
-	for key, sections := range runsByKey {
-		sizes := make([]int, len(sections))
-		for index, runs := range sections {
-			sizes[index], data = len(runs), bufferpool.Append(data, runs)
-		}
-		response.Indexes = append(response.Indexes, indexSizes{Stream: key.Stream, Epoch: key.Epoch, Sizes: sizes})
-		response.IsVersion4 = append(response.IsVersion4, !isVersion3[key])
-	}
-	response.Parts = [][]byte{data}
-	return response
+	return selected
 }

@@ -21,6 +21,11 @@ type localCall struct {
 // are a third of the reads. It must precede the first call.
 func (t *Transport) SetOwnAddress(address string) { t.ownAddress = address }
 
+type localCallKey struct{}
+
+// IsLocalCall reports whether ctx is that of a handler whose response does not cross the network.
+func IsLocalCall(ctx context.Context) bool { return ctx.Value(localCallKey{}) != nil }
+
 // callLocally returns when ctx ends, even if the handler is blocked on a disk.
 func (t *Transport) callLocally(ctx context.Context, request *frame) (*frame, error) {
 	if err := ctx.Err(); err != nil {
@@ -64,7 +69,7 @@ func (t *Transport) serveLocalCalls() {
 		select {
 		case call := <-t.localCalls:
 			calls.Go(func() error {
-				response := t.answerRequest(call.handlerContext, call.request)
+				response := t.answerRequest(context.WithValue(call.handlerContext, localCallKey{}, true), call.request)
 				response.attachment = Attachment{Data: joinParts(response.attachment.Parts)}
 				call.responses <- response
 				return nil

@@ -6,7 +6,15 @@ import (
 	"math"
 )
 
-const templateTableBits = 10
+const (
+	templateTableBits = 10
+	hashMultiplier    = 0x9e3779b97f4a7c15
+)
+
+// hashTemplate covers the service, the first parent codes and the last label.
+func hashTemplate(template []byte) uint64 {
+	return (getWord(template, 0) + getWord(template[len(template)-labelSize:], 0)) * hashMultiplier
+}
 
 // SectionWriter appends sections to Output, and shares the equal templates within each.
 type SectionWriter struct {
@@ -34,9 +42,7 @@ func (w *SectionWriter) AppendRun(run Run) Run {
 // finishRun appends template, or the distance to an equal one, to the run at start, and returns that run.
 func (w *SectionWriter) finishRun(start int, template []byte) Run {
 	offset := len(w.Output)
-	// The hash covers the service, the first parent codes and the last label.
-	hash := (getWord(template, 0) + getWord(template[len(template)-labelSize:], 0)) * 0x9e3779b97f4a7c15
-	entry := &w.templates[hash>>(64-templateTableBits)]
+	entry := &w.templates[hashTemplate(template)>>(64-templateTableBits)]
 	if earlier := int(entry.offset); earlier > max(w.sectionStart, offset-math.MaxUint16) &&
 		earlier+int(entry.size) <= start && // Output may have been truncated since.
 		bytes.Equal(w.Output[earlier:earlier+int(entry.size)], template) {

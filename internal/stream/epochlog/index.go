@@ -56,8 +56,8 @@ func (d Derivation) getHeaderSize() int {
 type Index struct {
 	inputFile
 	header []byte
-	// An index in memory has sections instead of a file and a section table. isRead tells the partitions that ReadRuns
-	// has returned from it.
+	// An index in memory has sections instead of a file and a section table. isRead tells the partitions that UseRuns
+	// has read from it.
 	sections [][]byte
 	isRead   []atomic.Bool
 	// isSelected, unless nil, tells the partitions whose runs the index has. isKept is IndexBuilder.IsKept.
@@ -155,29 +155,36 @@ func (s *Store) newMemoryIndex(derivation Derivation, version byte, sections [][
 // CheckStoredRuns returns ErrMissing, or the error of their write, unless the runs are on disk and so outlive the log.
 func (x Index) CheckStoredRuns() error { return x.unstoredCause }
 
-// ReadRuns returns the concatenated runs of partitions, in memory from bufferpool, and the size of
-// each partition's.
-func (x Index) ReadRuns(partitions []model.Partition) (runs []byte, sizes []int, err error) {
+// UseRuns passes the runs of each of partitions to use, which must neither change nor keep them.
+func (x Index) UseRuns(partitions []model.Partition, use func(sections [][]byte)) (err error) {
 	if x.sections == nil && x.unstoredCause != nil {
-		return nil, nil, x.unstoredCause
+		return x.unstoredCause
 	}
-	totalSize := 0
-	for _, partition := range partitions {
+	sections := make([][]byte, len(partitions))
+	for position, partition := range partitions {
 		if x.isSelected != nil && !x.isSelected[partition] {
-			return nil, nil, errNoStoredRuns
+			return errNoStoredRuns
 		} else if x.sections != nil {
 			x.isRead[partition].Store(true)
+			sections[position] = x.sections[firstPartitionSection+int(partition)]
+			continue
 		}
-		size := x.getSectionSize(firstPartitionSection + int(partition))
-		sizes, totalSize = append(sizes, size), totalSize+size
-	}
-	runs = bufferpool.Get(totalSize)[:0]
-	for _, partition := range partitions {
-		if runs, err = x.appendSection(runs, firstPartitionSection+int(partition)); err != nil {
-			return nil, nil, err
+		sections[position], err = x.appendSection(nil, firstPartitionSection+int(partition))
+		defer bufferpool.Put(sections[position])
+		if err != nil {
+			return err
 		}
 	}
-	return runs, sizes, nil
+	use(sections)
+	return nil
+}
+
+// GetLayout returns that of the runs. It is the lowest bit of model.EpochRules.GetVersion.
+func (x Index) GetLayout() summary.Layout {
+	if x.getRulesVersion()&1 != 0 {
+		return summary.DualLabel
+	}
+	return summary.SingleLabel
 }
 
 // IsVersion3 reports whether the runs have format version 3.
@@ -230,14 +237,6 @@ func (x Index) GetMemorySize() (size int) {
 		size += len(section)
 	}
 	return size
-}
-
-func (x Index) getSectionSize(section int) int {
-	if x.sections != nil {
-		return len(x.sections[section])
-	}
-	start, end, _ := x.getSection(section)
-	return end - start
 }
 
 func (x Index) getSection(section int) (start, end int, checksum uint32) {
