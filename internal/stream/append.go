@@ -50,10 +50,9 @@ var (
 type commitGroup struct {
 	epoch model.Epoch
 	rules model.EpochRules
-	block epochlog.Block
-	// recordsSize is the size of block without the definitions that its first attempt adds.
+	epochlog.BlockBuilder
+	// recordsSize is the size of Block without the definitions that its first attempt adds.
 	recordsSize             int
-	summary                 epochlog.BlockSummary
 	size                    int64
 	requestCount, spanCount int64
 	arrivals                arrivalBounds
@@ -71,7 +70,7 @@ type appendQueue struct {
 	// nonEmpty is signalled while the queue has a group, and hasFullGroup while it has several.
 	nonEmpty, hasFullGroup chan struct{}
 	size                   atomic.Int64
-	// oldest is the first of groups, or nil. Admission reads it without mutex, which is held while requests are copied.
+	// oldest is the first of groups, or nil. Admission reads it without mutex.
 	oldest atomic.Pointer[commitGroup]
 
 	mutex    sync.Mutex
@@ -110,7 +109,12 @@ func (s *Service) StartAppend(payload otlp.Payload, batch *summary.Batch) (Commi
 	if err := s.checkWritable(); err != nil {
 		return nil, 0, err
 	}
-	return s.queue.addRecord(s.config.Catalog, s.config.Host.Clock, payload, batch)
+	queued, err := s.queue.reserveRecord(s.config.Catalog, s.config.Host.Clock, payload, batch)
+	if err != nil {
+		return nil, 0, err
+	}
+	queued.Fill()
+	return queued.group, queued.arrival, nil
 }
 
 // checkWritable runs for each request, and so omits the rest of GetStatus.
@@ -152,9 +156,16 @@ func (g *commitGroup) WaitForCommit(ctx context.Context) error {
 	return nil
 }
 
-func (q *appendQueue) addRecord(
+// queuedRecord is a request that is copied into its group outside appendQueue.mutex.
+type queuedRecord struct {
+	epochlog.Reservation
+	group   *commitGroup
+	arrival model.Time
+}
+
+func (q *appendQueue) reserveRecord(
 	catalog state.StreamCatalog, clock host.Clock, payload otlp.Payload, batch *summary.Batch,
-) (Commit, model.Time, error) {
+) (queuedRecord, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	readAt := clock.GetMonotonicTime()
@@ -166,20 +177,20 @@ func (q *appendQueue) addRecord(
 	rules := state.GetEpochRules(q.epoch)
 	switch {
 	case q.isClosed:
-		return nil, 0, errQueueClosed
+		return queuedRecord{}, errQueueClosed
 	case rules.GetVersion() != batch.RulesVersion:
-		return nil, 0, ErrStaleRules
+		return queuedRecord{}, ErrStaleRules
 	case q.isFull():
-		return nil, 0, ErrQueueFull
+		return queuedRecord{}, ErrQueueFull
 	case batch.ArrivalDeadline != 0 && arrival > batch.ArrivalDeadline:
-		return nil, 0, errPastDeadline
+		return queuedRecord{}, errPastDeadline
 	}
 	record := epochlog.Record{Compression: payload.Compression, Payload: payload.Data}
 	size := int64(len(record.Payload) + len(batch.Runs))
 	group := q.getOpenGroup(state, rules, size)
 	record.ArrivalOffset = int(arrival - state.Settings.GetEpochStart(q.epoch))
-	group.summary.AddRecord(group.block.AppendRecord(record), record.ArrivalOffset, batch, payload.Dictionary)
-	group.recordsSize = len(group.block)
+	reservation := group.ReserveRecord(record, batch, payload.Dictionary)
+	group.recordsSize = len(group.Block)
 	group.size, group.updatedAt = group.size+size, time.Now()
 	group.arrivals.addArrival(reading, readAt)
 	group.requestCount++
@@ -187,7 +198,7 @@ func (q *appendQueue) addRecord(
 	q.size.Add(size)
 	q.epochRecords++
 	q.epochSummarySize += len(batch.Runs)
-	return group, arrival, nil
+	return queuedRecord{reservation, group, arrival}, nil
 }
 
 func (q *appendQueue) isFull() bool {
@@ -205,9 +216,9 @@ func (q *appendQueue) getOpenGroup(state *state.State, rules model.EpochRules, s
 		last.hasSuccessor = true
 	}
 	group := &commitGroup{epoch: q.epoch, rules: rules, createdAt: time.Now()}
-	group.block = newBlock(state, bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize)), uint32(q.epochRecords))
-	group.summary = epochlog.NewBlockSummary(group.block)
-	group.summary.ReserveRuns(q.lastRunsSize)
+	group.Block = newBlock(state, bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize)), uint32(q.epochRecords))
+	group.Summary = epochlog.NewBlockSummary(group.Block)
+	group.Summary.ReserveRuns(q.lastRunsSize)
 	outcome, finish := context.WithCancelCause(context.Background())
 	timeout := time.AfterFunc(appendTimeout, func() { finish(errAppendTimeout) })
 	group.outcome, group.finish = outcome, func(cause error) {
@@ -256,7 +267,7 @@ func (q *appendQueue) takeGroup(view state.View) (group *commitGroup, openEpoch 
 	q.groups = q.groups[1:]
 	q.size.Add(-group.size)
 	q.updateSignals()
-	q.lastBlockSize, q.lastRunsSize = len(group.block), group.summary.GetRunsSize()
+	q.lastBlockSize, q.lastRunsSize = len(group.Block), group.Summary.GetRunsSize()
 	return group, group.epoch
 }
 

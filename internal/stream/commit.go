@@ -42,6 +42,7 @@ func (c *committer) run(ctx context.Context) {
 		if group == nil {
 			isReady, delay = queue.nonEmpty, view.GetState().Settings.GetEpochStart(openEpoch+1).Sub(view.GetTime())
 		} else {
+			group.WaitForRecords()
 			group.updatedAt = batcher.GetArrivalTime(group.updatedAt)
 			group.finish(c.commitBlock(ctx, group))
 			// While decisions are behind, admission is paced, which hides the delay from commits.
@@ -112,7 +113,7 @@ func (c *committer) commitBlock(ctx context.Context, group *commitGroup) error {
 	latency := time.Since(startTime)
 	c.service.metrics.commitSeconds.Observe(latency.Seconds())
 	if winner == attempts[0] { // Otherwise the first attempt may still be reading the block.
-		bufferpool.Put(group.block)
+		bufferpool.Put(group.Block)
 	}
 	return errCommitted
 }

@@ -82,7 +82,7 @@ func (p *hedgePolicy) isPreferred(stream *outputStream) bool {
 func (c *committer) runAttempts(
 	ctx context.Context, group *commitGroup,
 ) (attempts []*attempt, winner *attempt, err error) {
-	hedge := time.NewTicker(c.hedging.getDelay(len(group.block)))
+	hedge := time.NewTicker(c.hedging.getDelay(len(group.Block)))
 	defer hedge.Stop()
 	for needsAttempt := true; ; {
 		if needsAttempt {
@@ -147,12 +147,12 @@ func (c *committer) checkStreams(group *commitGroup, wasSent bool) error {
 }
 
 func (c *committer) addAttempt(attempts []*attempt, stream *outputStream, group *commitGroup) []*attempt {
-	block := &group.block
+	block := &group.Block
 	if len(attempts) > 0 {
-		block = new(slices.Clone(group.block[:group.recordsSize]))
+		block = new(slices.Clone(group.Block[:group.recordsSize]))
 		c.service.metrics.hedgedCommits.Inc()
 	}
-	definitions := c.getLog(stream, group).defined.CompleteBlock(block, &group.summary)
+	definitions := c.getLog(stream, group).defined.CompleteBlock(block, &group.Summary)
 	started := c.service.startAttempt(stream, group.epoch, stream.getLogSize(group.epoch), *block, &group.arrivals)
 	started.definitions = definitions
 	return append(attempts, started)

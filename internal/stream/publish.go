@@ -47,7 +47,7 @@ type closedEpoch struct {
 func (l *committedLog) addGroup(winner *attempt, group *commitGroup) {
 	l.size = winner.getEnd()
 	l.hasMixedRules = l.hasMixedRules || group.rules.GetVersion() != l.rules.GetVersion()
-	l.builder.AddBlock(winner.offset, &group.summary, winner.definitions)
+	l.builder.AddBlock(winner.offset, &group.Summary, winner.definitions)
 }
 
 // publication is one stream's part of a closedEpoch. log is nil if the stream got no block.

@@ -37,20 +37,20 @@ type committedRequest struct {
 }
 
 func (r *recentCommits) addGroup(group *commitGroup, stream *outputStream) {
-	if group.block.IsSequenced() {
+	if group.Block.IsSequenced() {
 		return
 	}
-	if offset := group.summary.GetLastArrivalOffset(); offset != r.arrivalOffset {
+	if offset := group.Summary.GetLastArrivalOffset(); offset != r.arrivalOffset {
 		r.arrivalOffset, r.requests = offset, r.requests[:0]
 	}
-	for section := range group.summary.IterateSections(r.arrivalOffset, summary.GetLayout(group.rules)) {
+	for section := range group.Summary.IterateSections(r.arrivalOffset, summary.GetLayout(group.rules)) {
 		r.requests = append(r.requests, committedRequest{stream, section})
 	}
 }
 
 // allowsStream reports whether no other stream has committed a run of group with the same arrival.
 func (r *recentCommits) allowsStream(group *commitGroup, stream *outputStream) bool {
-	if group.block.IsSequenced() || group.summary.GetFirstArrivalOffset() != r.arrivalOffset {
+	if group.Block.IsSequenced() || group.Summary.GetFirstArrivalOffset() != r.arrivalOffset {
 		return true
 	}
 	isInOtherStream := map[string]bool{}
@@ -66,7 +66,7 @@ func (r *recentCommits) allowsStream(group *commitGroup, stream *outputStream) b
 	if len(isInOtherStream) == 0 {
 		return true
 	}
-	for section := range group.summary.IterateSections(r.arrivalOffset, summary.GetLayout(group.rules)) {
+	for section := range group.Summary.IterateSections(r.arrivalOffset, summary.GetLayout(group.rules)) {
 		for _, run := range section.IterateRuns() {
 			if run.GetKind() == summary.Spans && isInOtherStream[string(run.TrimTemplate())] {
 				return false
@@ -82,6 +82,6 @@ func (c *committer) hasOnlyAttemptFailed(group *commitGroup, attempts []*attempt
 	if len(attempts) == 0 || c.recent.allowsStream(group, nil) {
 		return false
 	}
-	timeout := maxHedgeDelay + c.hedging.getDelay(len(group.block))
+	timeout := maxHedgeDelay + c.hedging.getDelay(len(group.Block))
 	return attempts[0].stream.checkRunning() != nil || time.Since(attempts[0].startTime) >= timeout
 }

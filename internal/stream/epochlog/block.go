@@ -99,14 +99,18 @@ func (b *Block) AppendRecord(record Record) RecordLocation {
 	start := len(*b)
 	size := recordHeaderSize + len(record.Payload)
 	*b = bufferpool.Resize(*b, start+size)
-	encoded := (*b)[start:]
+	return RecordLocation{Offset: int64(start), Size: uint32(size), Checksum: encodeRecord((*b)[start:], record)}
+}
+
+// encodeRecord fills encoded, and returns the record's checksum.
+func encodeRecord(encoded []byte, record Record) uint32 {
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(record.Payload)))
 	binary.LittleEndian.PutUint16(encoded[8:], uint16(record.ArrivalOffset))
 	encoded[10] = byte(record.Compression)
 	copy(encoded[recordHeaderSize:], record.Payload)
 	checksum := updateChecksum(0, encoded[checksumSize:])
 	binary.LittleEndian.PutUint32(encoded, checksum)
-	return RecordLocation{Offset: int64(start), Size: uint32(size), Checksum: checksum}
+	return checksum
 }
 
 // SetHeader makes a cancellation, or a block with at least one record, valid at offset in the log of key. salt is

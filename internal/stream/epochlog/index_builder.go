@@ -50,9 +50,16 @@ func (s *BlockSummary) AddRecord(
 	location RecordLocation, arrivalOffset int, batch *summary.Batch, dictionary *otlp.Dictionary,
 ) {
 	s.locations = append(s.locations, location)
-	s.records = append(s.records, recordSummary{len(s.runs), len(s.runs) + len(batch.Runs), arrivalOffset, dictionary})
-	s.runs = bufferpool.Append(s.runs, batch.Runs)
+	copy(s.addPendingRecord(arrivalOffset, batch, dictionary), batch.Runs)
+}
+
+// addPendingRecord is AddRecord without the location. It returns the memory for the runs instead of copying them.
+func (s *BlockSummary) addPendingRecord(arrivalOffset int, batch *summary.Batch, dictionary *otlp.Dictionary) []byte {
+	start := len(s.runs)
+	s.runs = bufferpool.Resize(s.runs, start+len(batch.Runs))
+	s.records = append(s.records, recordSummary{start, len(s.runs), arrivalOffset, dictionary})
 	s.services = append(s.services, batch.Services...)
+	return s.runs[start:]
 }
 
 // IndexBuilder builds the index of one log. The zero value is empty.
