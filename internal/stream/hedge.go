@@ -20,8 +20,10 @@ const (
 	minProportionalSize = 1 << 20
 	// standbyUseTime is how long blocks go first to a stream that has won a hedge, or whose follower has less lag.
 	standbyUseTime = 10 * time.Second
-	// maxFollowerLag is the time after the writer's own sync from which a follower's response counts as slow.
-	maxFollowerLag = 15 * time.Millisecond
+	// A follower's lag is the time from the writer's own sync to its response. It is slow above minSlowLag plus
+	// slowLagFactor times the average of that sync, because latencies vary widely when all disks are saturated.
+	minSlowLag    = 15 * time.Millisecond
+	slowLagFactor = 2
 )
 
 var errNoStandby = errors.New("the follower failed, and no other stream covers the request's epoch")
@@ -29,14 +31,14 @@ var errNoStandby = errors.New("the follower failed, and no other stream covers t
 // hedgePolicy decides when a block is repeated, and which stream gets it first (journal/failover.md).
 type hedgePolicy struct {
 	// Moving averages over the attempts that won.
-	averageLatency time.Duration
-	averageSize    int64
+	averageLatency, averageLocalTime time.Duration
+	averageSize                      int64
 
 	preferred   *outputStream
 	preferredAt time.Time
 }
 
-// slowResponse is a follower's response with a lag above maxFollowerLag.
+// slowResponse is a response of a follower with a slow lag.
 type slowResponse struct {
 	lag        time.Duration
 	observedAt time.Time
@@ -54,11 +56,12 @@ func (p *hedgePolicy) getDelay(blockSize int) time.Duration {
 func (p *hedgePolicy) observeCommit(attempts []*attempt, winner *attempt, streams []*outputStream) {
 	// The cap keeps one pause of this process from disabling the hedges that follow it.
 	updateAverage(&p.averageLatency, min(time.Since(winner.startTime), 2*p.getDelay(len(winner.block))))
+	updateAverage(&p.averageLocalTime, winner.localTime)
 	updateAverage(&p.averageSize, int64(len(winner.block)))
 	if first := attempts[0]; first != winner {
 		first.stream.lastSlowResponse = slowResponse{time.Since(first.startTime), time.Now()}
 		p.preferred, p.preferredAt = winner.stream, time.Now()
-	} else if lag := winner.followerTime - winner.localTime; lag > maxFollowerLag {
+	} else if lag := winner.followerTime - winner.localTime; lag > minSlowLag+slowLagFactor*p.averageLocalTime {
 		p.leaveSlowFollower(winner.stream, lag, streams)
 	}
 }

@@ -64,15 +64,16 @@ type templateLocation struct {
 
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
-// AppendPacked appends the packed form of the concatenation of up to 65,536 sections to output, which comes from bufferpool. It
-// calls yield to share the processor.
+// AppendPacked appends the packed form of the concatenation of up to 65,536 sections to output, which comes from
+// bufferpool. It calls yield to share the processor.
 func AppendPacked(output []byte, sections [][]byte, layout Layout, yield func()) []byte {
 	size := 0
 	for _, runs := range sections {
 		size += len(runs)
 	}
 	maxSize := 1 + size + size/linkSize*controlSize
-	output = append(bufferpool.Resize(output, len(output)+maxSize)[:len(output)], byte(layout))
+	output = bufferpool.Resize(output, len(output)+maxSize)[:len(output)]
+	output = append(output, byte(layout))
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.sections, p.starts = sections, p.starts[:0]
@@ -111,7 +112,8 @@ func (p *packer) appendRun(output []byte, offset int, run, previous Run) []byte 
 	}
 	if distance > 0 {
 		control |= repeatedTemplateBit
-		output = append(append(output, run[headerSize:templateOffset]...), byte(distance), byte(distance>>8), byte(distance>>16))
+		output = append(output, run[headerSize:templateOffset]...)
+		output = append(output, byte(distance), byte(distance>>8), byte(distance>>16))
 	} else {
 		output = append(output, run[headerSize:]...)
 	}
@@ -143,7 +145,7 @@ func (p *packer) findTraceID(offset int, run Run) int {
 	return offset - earlier
 }
 
-// findTemplate returns the distance from template, which is at offset in the current section, back to an equal one, or zero.
+// findTemplate returns the distance from template, at offset in the current section, back to an equal one, or zero.
 func (p *packer) findTemplate(offset int, template []byte) int {
 	hash, section := hashTemplate(template), len(p.starts)-1
 	entry := &p.templates[hash>>(64-p.templateBits)]
@@ -173,12 +175,14 @@ func Unpack(runs, packed []byte) (rest []byte, err error) {
 		}
 		control, run := binary.LittleEndian.Uint16(packed), Run(runs[offset:])
 		packed = unpackRequest(run, previous, control, packed[controlSize:])
-		size, isValid := run.getSize(layout), false
+		size := run.getSize(layout)
 		if size < headerSize || size > len(run) {
 			return nil, errInvalidPacking
 		}
 		previous = run[:size]
-		if packed, isValid = unpackContent(runs[:offset+size], offset, control, packed); !isValid {
+		var isValid bool
+		packed, isValid = unpackContent(runs[:offset+size], offset, control, packed)
+		if !isValid {
 			return nil, errInvalidPacking
 		}
 	}

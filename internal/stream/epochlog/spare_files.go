@@ -9,7 +9,7 @@ import (
 )
 
 // A released file becomes a later epoch's. Overwriting it allocates no inode and no blocks, and its release
-// frees none (journal/reused-files.md).
+// frees none (journal/log-path-cost.md).
 const (
 	spareFile FileKind = "spare"
 	// A spare file is reused if it exceeds the expected size by at most that size divided by spareSlackDivisor.
