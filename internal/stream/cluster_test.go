@@ -234,7 +234,7 @@ func (c *testCluster) requireAcknowledgedRequests(reader *testNode) {
 	for index, location := range locations {
 		expected, err := new(otlp.Extractor).ExtractTraces(encodeRequest(c.t, location.ID), []model.TraceID{location.ID})
 		require.NoError(c.t, err)
-		require.EqualExportedValues(c.t, stream.FetchedTrace{Fragments: expected}, traces[index])
+		require.EqualExportedValues(c.t, stream.FetchedTrace{Fragments: expected, Tables: [][]byte{{}}}, traces[index])
 	}
 	require.Empty(c.t, c.metadata.GetState().Losses)
 }
