@@ -27,4 +27,10 @@ The price is that each member keeps its last 256 deltas, at most 8 MiB, and copi
 `TestLossOfAZoneCostsTheLeaderFewCopiesOfTheSeals` runs the metadata service on simulated machines, crashes the leader's zone, and seals 250,000 extents.
 Its time is virtual and its network has no limit, so it measures bytes and not delays.
 
-RESULTS
+| Nodes | One copy for each survivor (calculated) | Sent by the busiest node | Healthy nodes marked down |
+|---|---|---|---|
+| 36 | 56 MB | 23 MB | 0 |
+| 1,000 (`-zone-loss-nodes 1000`; one run of 9 minutes and 12 GB) | 1,500 MB | 74 MB | 0 |
+
+The run of 1,000 nodes failed one assertion through a mistake in the test, which asked a crashed node to seal. It was not repeated. The previous leader was marked down 7 s after the
+crash, and the rest of its zone after 16 s.

@@ -22,7 +22,8 @@ var zoneLossNodeCount = flag.Int("zone-loss-nodes", 36, "the number of nodes in 
 func (n *testNode) sealFullStream(stream *state.Stream, extentCount int) {
 	seal, random := state.Seal{Stream: stream.ID}, rand.New(rand.NewPCG(1, uint64(stream.ID)))
 	for offset := range model.Epoch(extentCount) {
-		seal.Extents = append(seal.Extents, state.Extent{Epoch: stream.FirstEpoch + offset, Size: 1<<20 + random.Int64N(1<<19)})
+		size := 1<<20 + random.Int64N(1<<19)
+		seal.Extents = append(seal.Extents, state.Extent{Epoch: stream.FirstEpoch + offset, Size: size})
 	}
 	assert.NoError(n.cluster, n.SealStream(n.cluster.newContext(), seal))
 }

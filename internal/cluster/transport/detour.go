@@ -173,15 +173,17 @@ func (t *Transport) checkRoute(address string) {
 		if len(t.listIntermediaries(address)) == 0 {
 			return
 		}
-		t.waitForRouteCheckTurn(ctx, *topology)
-		candidates, delay := t.listIntermediaries(address), directPingLead
-		for _, candidate := range candidates {
+		endTurn := t.waitForRouteCheckTurn(ctx)
+		_ = host.Sleep(ctx, (*topology).DrawRouteCheckDelay())
+		delay := directPingLead
+		for _, candidate := range t.listIntermediaries(address) {
 			if t.pingRoutes(ctx, address, candidate, delay) && ctx.Err() == nil {
 				t.startDetour(check, address, candidate)
 				break
 			}
 			delay = 0
 		}
+		endTurn()
 	}
 	// A slow route answers a ping as soon as a detour has taken its load, so calls would alternate between the two.
 	if check.intermediary.Load() != nil {
@@ -189,22 +191,19 @@ func (t *Transport) checkRoute(address string) {
 	}
 }
 
-// waitForRouteCheckTurn makes the checks of this node wait for their delays one after another. When a zone fails, every
-// node checks each of its peers there, and all of those pings would keep the intermediaries from marking them down. A
-// node that has a detour is in a partial partition instead, and needs its other detours at once.
-func (t *Transport) waitForRouteCheckTurn(ctx context.Context, topology Topology) {
+// waitForRouteCheckTurn makes this node check one route at a time. When a zone fails, every node checks each of its
+// peers there, and all of those pings would keep the intermediaries from marking them down. A node that has a detour is
+// in a partial partition instead, and needs its other detours at once.
+func (t *Transport) waitForRouteCheckTurn(ctx context.Context) (endTurn func()) {
 	select {
 	case t.routeCheckTurn <- struct{}{}:
+		if len(listRouteChecks(&t.routeChecks, true)) == 0 {
+			return func() { <-t.routeCheckTurn }
+		}
+		<-t.routeCheckTurn
 	case <-ctx.Done():
-		return
 	}
-	delay := topology.DrawRouteCheckDelay()
-	if len(listRouteChecks(&t.routeChecks, true)) == 0 {
-		_ = host.Sleep(ctx, delay)
-		delay = 0
-	}
-	<-t.routeCheckTurn
-	_ = host.Sleep(ctx, delay)
+	return func() {}
 }
 
 // pingRoutes pings address directly and, after delay, through intermediary. It reports whether the latter was answered.

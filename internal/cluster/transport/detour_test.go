@@ -131,7 +131,7 @@ func TestForwardedPingsDoNotGrowWithTheNumberOfFailedPeers(t *testing.T) {
 		_, forwarder := callUnreachablePeers(t, 40, true)
 		time.Sleep(10 * time.Second)
 		require.Positive(t, forwarder.lookupCount.Load())
-		// The client has a turn each second. A forwarded ping also makes the intermediary check that peer itself.
+		// The client checks one peer at a time. A forwarded ping also makes the intermediary check that peer itself.
 		require.Less(t, forwarder.lookupCount.Load(), int64(60))
 	})
 }

@@ -1,0 +1,58 @@
+# Losing one of three zones
+
+## Problem
+
+At half of the capacity, a killed or paused zone made requests take 9 to 33 s, and the survivors stayed overloaded. That was measured with direct clients and four nodes to a core. The floor:
+at 55% the survivors need 83%, which leaves a sixth of their time for the takeover and the copies.
+
+All figures are single runs on a busy machine, through agents, with a 10 s window and 30 s buckets. The lost zone has the metadata leader.
+
+## CPU time
+
+`go run ./bench/failover` gave nine nodes a CPU limit each, at 550,000 spans/s. These runs were not verified.
+
+| Fault; mean use of the limit before it | Slowest request | Failed requests | Highest lag | Every copy restored, with a `lookback` of 50 s |
+|---|---|---|---|---|
+| Kill; 45% | 0.4 s | 0 | | |
+| Pause; 65% | 1.9 s while the agents moved, then 0.8 s | 0 | | |
+| Kill; 69% | 6.4 s, for 16 s of the takeover | 0 | 25 s | After 60 s |
+| The same with the experiment below; 65% | 2.0 s | 0 | 21 s | Not after 60 s |
+
+So with agents, the existing priorities meet the target, and fail near 69%. By reading, the cause there is the third of the time that assembly is guaranteed, which rises with the lag once requests wait.
+
+One run of three nodes, with both survivors on one core, had 5.2 s at 46%. It had an earlier agent, and a compiler ran beside it. Its repetition at a rate that left the survivors at 80% had 0.5 s.
+
+| Option | Result |
+|---|---|
+| Copy streams only in the time that decisions leave ([patch](experiments/stream-copies-after-decisions.patch), on `c8f5b9cd`) | Rejected. While streams were copied, the slowest request took 2.0 s against 1.5 s, and the second copies came later. Its better takeover precedes any copying, so it is due to the lower load. |
+| Raise assembly's share only beyond a failover's lag | Not built. It changes the response to every overload, for loads above the target. |
+
+Assembly's reserve of memory covered the partitions of one machine, and a zone has several. It now covers a zone.
+
+## Many nodes: route checks
+
+132 processes on four cores, as six machines, took 30,000 spans/s. After the kill of a zone, **the cluster never recovered**: no node was marked down, and all leases expired after 22 s.
+
+Each node checks its route to a silent peer by pinging it through the metadata nodes, until the peer is marked down. The random delay of a check was sized for one failed peer. With 44, the two remaining metadata nodes
+got about 3,000 forwarded pings a second (calculated), and the leader no longer got to the step that would have ended them. The number grows with the square of the nodes.
+
+A node's checks now wait for their delays one after another, so the cluster sends about 1,300 forwarded pings a second at any size. A node that has found one detour is in a partial partition, and
+runs its other checks at once.
+
+| 132 nodes, verified | Kill | Pause, with TLS |
+|---|---|---|
+| The zone is marked down after | 9 s | PAUSE1 |
+| Healthy nodes marked down; refusals; violations | 0; 0; 0 | PAUSE2 |
+| Slowest request | 1.0 s | PAUSE3 |
+| Highest lag in samples; a bucket is sealed after at most | 32 s; 31 s | PAUSE4 |
+| Every copy is restored after | 41 s | PAUSE5 |
+
+The seals of such a cluster reach its members through [referrals](metadata-referrals.md).
+
+## Not changed
+
+| Known issue | Reason |
+|---|---|
+| Busy failover | Direct clients resend 10 s of requests at once, which has a [floor](checkpoints.md#the-floor) above its target. |
+| Pacing | A minimum of 10,000 spans/s for each of 1,000 nodes contradicts `TestOverloadOfAThousandNodesIsPaced`. A pipeline that has decided nothing shows no rate to pace at. |
+| Early refusals | The deadline needs the earlier refusal with a long window, and a takeover needs the reserve. |
