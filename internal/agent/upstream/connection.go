@@ -33,9 +33,9 @@ const (
 	probeTimeout          = 5 * time.Second
 
 	// A node is silent once its probe has been pending for silentTickCount ticks after another node has responded.
-	// Ticks that this process misses in a pause do not count.
-	silenceTick     = 50 * time.Millisecond
-	silentTickCount = 4
+	// A tick is a request's slow duration over silenceTickDivisor. Those that this process misses in a pause do not count.
+	silenceTickDivisor = 6
+	silentTickCount    = 4
 
 	// avoidanceDuration is how long requests prefer the other connection after it has served one in place of this one.
 	avoidanceDuration = 30 * time.Second
@@ -145,10 +145,10 @@ func (c *connection) getAttemptLimits() (arrivalDeadline model.Time, timeout tim
 	return c.estimateClock().Add(c.getArrivalDelay()), attemptTimeout
 }
 
-func (c *connection) getState() (minRoundTrip time.Duration, hasSpareCapacity bool) {
+func (c *connection) checkSpareCapacity() bool {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
-	return min(c.minRoundTrip, c.pool.getMinRoundTrip()), c.hasSpareCapacity()
+	return c.hasSpareCapacity()
 }
 
 // avoid makes requests prefer the other connection, and the slot look for another node.

@@ -128,7 +128,7 @@ func (d *delivery) addResult(last *attempt, isFirstOfRound bool) {
 	isFinal := d.result.Outcome == Acknowledged || d.result.Outcome == Rejected
 	if isFirstOfRound || !isFinal || d.isComplete(last.result) && !d.isComplete(d.result) {
 		d.result = last.result
-		_, d.hasSpareCapacity = last.connection.getState()
+		d.hasSpareCapacity = last.connection.checkSpareCapacity()
 	}
 }
 

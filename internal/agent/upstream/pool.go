@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -79,6 +78,7 @@ type Pool struct {
 	// changed follows each change of a slot or of a connection's state.
 	changed      notify.Broadcast
 	lastError    error
+	latency      recentLatency
 	repeatBudget float64
 	attemptCount int64
 }
@@ -187,18 +187,6 @@ func (p *Pool) findConnection(excluded ...*connection) (best *connection) {
 		}
 	}
 	return best
-}
-
-// getMinRoundTrip estimates the network's delay. A connection's own few probes may all have been slowed by its node. It
-// requires mutex.
-func (p *Pool) getMinRoundTrip() time.Duration {
-	minimum := time.Duration(math.MaxInt64)
-	for _, c := range p.connections {
-		if c != nil {
-			minimum = min(minimum, c.minRoundTrip)
-		}
-	}
-	return minimum
 }
 
 // promoteStandby exchanges the slots if only the standby is usable. The standbys of a node's agents are spread over the

@@ -110,6 +110,19 @@ func TestNoRequestTakesTwoSecondsWhenAZoneAndAnotherNodeFail(t *testing.T) {
 	}
 }
 
+func TestStallThatIsUsualForTheClusterMovesNoRequest(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		c.withNodes(func(node *fakeNode) { node.latency = 290 * time.Millisecond })
+		c.deliverConcurrently(20, 100*time.Millisecond, func(Result, time.Duration) {})
+		primary := c.getNode(primarySlot)
+		c.withNodes(func(node *fakeNode) { node.latency = 10 * time.Millisecond })
+		c.withNodes(func(node *fakeNode) { node.latency = 600 * time.Millisecond }, primary)
+		c.deliver()
+		require.Equal(t, 21, c.countExports(primary))
+		require.Equal(t, 21, c.countExports())
+	})
+}
+
 func TestAgentStaysWhenAllNodesAreSlow(t *testing.T) {
 	runWithPool(t, func(t *testing.T, c *fakeCluster) {
 		primary := c.getNode(primarySlot)

@@ -103,7 +103,7 @@ func (c *connection) returnToZone() {
 // waitForProbeTime returns after interval, after a request for a probe, or when ctx ends.
 func (c *connection) waitForProbeTime(ctx context.Context, interval time.Duration) (isRequested bool) {
 	minInterval := minProbeInterval
-	if _, hasSpareCapacity := c.getState(); !hasSpareCapacity {
+	if !c.checkSpareCapacity() {
 		minInterval = overloadProbeInterval
 	}
 	timer := time.NewTimer(addJitter(interval))
@@ -123,8 +123,7 @@ func (c *connection) waitForProbeTime(ctx context.Context, interval time.Duratio
 func (c *connection) probeUnlessSilent(ctx context.Context) error {
 	start, result := time.Now(), make(chan error, 1)
 	c.pool.tasks.Go(func() { result <- c.probe(ctx, probeTimeout) })
-	minRoundTrip, _ := c.getState()
-	ticker := time.NewTicker(silenceTick + minRoundTrip/2)
+	ticker := time.NewTicker(c.pool.getSlowDuration(0) / silenceTickDivisor)
 	defer ticker.Stop()
 	for count := 0; count < silentTickCount; {
 		select {

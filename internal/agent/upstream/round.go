@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// An attempt is slow after minSlowDuration, two round trips, and slowDurationPerByte for each byte.
-	minSlowDuration     = 300 * time.Millisecond
-	slowDurationPerByte = 20 * time.Nanosecond
 	// The agent leaves a slow node only if the repeat was decisiveSpeedup times as fast. While all nodes are slow, either
 	// can win.
 	decisiveSpeedup = 4
@@ -44,8 +41,7 @@ func (d *delivery) runRound(ctx context.Context, first *connection) {
 	defer cancel()
 	r := round{delivery: d, finished: make(chan *attempt, maxRoundAttemptCount)}
 	r.startAttempt(ctx, first)
-	minRoundTrip, _ := first.getState()
-	slowTicker := time.NewTicker(minSlowDuration + 2*minRoundTrip + time.Duration(len(d.Data))*slowDurationPerByte)
+	slowTicker := time.NewTicker(d.pool.getSlowDuration(len(d.Data)))
 	defer slowTicker.Stop()
 	for r.pendingCount > 0 {
 		select {
@@ -100,6 +96,7 @@ func (r *round) finishAttempt(last *attempt) {
 	if last.result.Outcome != Acknowledged {
 		return
 	}
+	r.pool.addLatency(time.Since(r.attempts[0].startedAt), len(r.Data))
 	isDecisive := false
 	for _, earlier := range r.attempts[:slices.Index(r.attempts, last)] {
 		isSlower := time.Since(earlier.startedAt) > decisiveSpeedup*time.Since(last.startedAt)
