@@ -23,7 +23,7 @@ import (
 
 var replayAgentCount = flag.Int("replay-agents", 6, "number of agents that spool during a stop of the cluster")
 
-// sendSpreadTraces sends traces of three spans for duration. The first agent has every root, and the other spans favor low
+// sendSpreadTraces sends traces of three spans for duration. The first agent has every root, and the others favor low
 // indexes, so the backlogs are uneven. Each span waits for up to 2 s, as in an SDK's batch.
 func sendSpreadTraces(t *testing.T, agents []*simulatedAgent, duration time.Duration) (traceCount int) {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -32,7 +32,8 @@ func sendSpreadTraces(t *testing.T, agents []*simulatedAgent, duration time.Dura
 		for index := range 3 {
 			sender := agents[min(index, 1)*random.IntN(1+random.IntN(len(agents)))]
 			span := harness.Span{
-				Trace: harness.NewTraceID(traceCount), ID: uint64(index + 1), Parent: uint64(index), Name: fmt.Sprint("level ", index),
+				Trace: harness.NewTraceID(traceCount), ID: uint64(index + 1), Parent: uint64(index),
+				Name: fmt.Sprint("level ", index),
 			}
 			delay := time.Duration(random.Int64N(int64(2 * time.Second)))
 			requests.Go(func() {

@@ -78,7 +78,8 @@ func (a *simulatedAgent) postSpan(service string, number, size int) (harness.Ans
 func (a *simulatedAgent) postSpans(spans ...harness.Span) (harness.Answer, time.Duration) {
 	body, _ := new(ptrace.ProtoMarshaler).MarshalTraces(harness.BuildTraces(spans...))
 	start := time.Now()
-	response, err := a.client.Post("http://"+a.config.OTLPHTTP+"/v1/traces", "application/x-protobuf", bytes.NewReader(body))
+	address := "http://" + a.config.OTLPHTTP + "/v1/traces"
+	response, err := a.client.Post(address, "application/x-protobuf", bytes.NewReader(body))
 	if err != nil {
 		return harness.Answer{Body: err.Error()}, time.Since(start)
 	}

@@ -45,7 +45,8 @@ func (l *limiter) setLimit(index, pid int, limit float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	usedTime, _ := getCPUTime(pid)
-	l.processes[index] = limitedProcess{pid: pid, limit: limit, usedTime: usedTime, isStopped: l.processes[index].isStopped}
+	process := &l.processes[index]
+	process.pid, process.limit, process.usedTime, process.credit = pid, limit, usedTime, 0
 }
 
 func (l *limiter) getUsedTime(index int) time.Duration {

@@ -1,7 +1,7 @@
 //go:build linux
 
-// Command failover sends a verified load through agents to a local cluster in three zones, whose nodes have a CPU limit.
-// It applies one fault, and prints each second's latency and each node's share of the requests.
+// Command failover sends a verified load through agents to a local cluster in three zones, whose nodes have a CPU
+// limit. It applies one fault, and prints each second's latency and each node's share of the requests.
 package main
 
 import (
@@ -40,12 +40,13 @@ type options struct {
 	NodeCPUs string  `name:"node-cpus" required:"" help:"CPU list that all nodes share."`
 	CPULimit float64 `name:"cpu-limit" default:"0.2" help:"Share of a core that each node may use."`
 
-	Fault      string        `default:"none" enum:"none,kill,pause,slow,restart,command" help:"The fault: ${enum}."`
-	Targets    []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
-	FaultStart time.Duration `default:"20s" help:"Time of the fault."`
-	Slowdown   float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
-	Command    string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
-	Verify     bool          `default:"true" negatable:"" help:"Check the promises after the load."`
+	Fault        string        `default:"none" enum:"none,kill,pause,slow,restart,command" help:"The fault: ${enum}."`
+	Targets      []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
+	FaultStart   time.Duration `default:"20s" help:"Time of the fault."`
+	RestartPause time.Duration `default:"10s" help:"Time between a node's readiness and the next restart."`
+	Slowdown     float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
+	Command      string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
+	Verify       bool          `default:"true" negatable:"" help:"Check the promises after the load."`
 }
 
 func main() {
@@ -165,7 +166,7 @@ func (o *options) applyFault(ctx context.Context, cluster *localcluster.Cluster,
 	return nil
 }
 
-// restartNode returns once the node is ready. Its start has no CPU limit.
+// restartNode lets the node start without a CPU limit.
 func (o *options) restartNode(ctx context.Context, cluster *localcluster.Cluster, limiter *limiter, index int) error {
 	node := cluster.Nodes[index]
 	if err := cluster.Processes[index].Stop(); err != nil {
@@ -176,6 +177,7 @@ func (o *options) restartNode(ctx context.Context, cluster *localcluster.Cluster
 		return err
 	}
 	cluster.Processes[index] = process
-	defer limiter.setLimit(index, process.Pid, o.CPULimit)
-	return process.WaitUntil(ctx, func() bool { return node.IsReady(ctx) })
+	err = process.WaitUntil(ctx, func() bool { return node.IsReady(ctx) })
+	limiter.setLimit(index, process.Pid, o.CPULimit)
+	return cmp.Or(err, loadgen.SleepContext(ctx, o.RestartPause))
 }

@@ -62,7 +62,8 @@ func (t *table) addSample(sample loadgen.Sample) {
 	var columns strings.Builder
 	for index, node := range t.nodes {
 		usedTime := t.limiter.getUsedTime(index)
-		fmt.Fprintf(&columns, " %3d/%3d%%", agentCounts[node.ID], int(100*max(usedTime-t.usedTimes[index], 0).Seconds()/t.cpuLimit))
+		utilization := max(usedTime-t.usedTimes[index], 0).Seconds() / t.cpuLimit
+		fmt.Fprintf(&columns, " %3d/%3.0f%%", agentCounts[node.ID], 100*utilization)
 		t.usedTimes[index] = usedTime
 	}
 	fmt.Printf("%3.0fs %6d spans, p50 %4.0f, p99 %4.0f, max %4.0f ms, %d failed, %3d in another zone; agents/CPU:%s\n",

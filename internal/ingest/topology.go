@@ -73,7 +73,8 @@ func (e *export) addAgentHeaders(fields []hpack.HeaderField) []hpack.HeaderField
 		return fields
 	}
 	if leaveRate := directory.GetLeaveRate(); leaveRate > 0 {
-		fields = append(fields, hpack.HeaderField{Name: agentapi.LeaveHeader, Value: strconv.FormatFloat(leaveRate, 'f', 4, 64)})
+		value := strconv.FormatFloat(leaveRate, 'f', 4, 64)
+		fields = append(fields, hpack.HeaderField{Name: agentapi.LeaveHeader, Value: value})
 	}
 	if count := len(e.limitedServices); count > 0 && count <= agentapi.MaxLimitedServices {
 		var hashes []string

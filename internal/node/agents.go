@@ -10,8 +10,8 @@ import (
 	"flowdedup/internal/platform/host"
 )
 
-// A TLS handshake takes up to 1 ms of CPU time, so maxHandshakeRate for each core and second leaves over half of that time
-// to the connected clients.
+// A TLS handshake takes up to 1 ms of CPU time, so maxHandshakeRate for each core and second leaves over half of that
+// time to the connected clients.
 const (
 	maxHandshakeRate  = 400
 	maxHandshakeBurst = 64

@@ -180,7 +180,9 @@ func (p *pipeline) startReceiver() error {
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
-	n.startComponent("agent directory", func(ctx context.Context) error { return directory.Run(ctx, p.receiver.GetTotals) })
+	n.startComponent("agent directory", func(ctx context.Context) error {
+		return directory.Run(ctx, p.receiver.GetTotals)
+	})
 	n.startComponent("background share", p.adjustBackgroundShare)
 	n.startComponent("receiver", p.receiver.Run)
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)

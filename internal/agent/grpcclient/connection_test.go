@@ -80,8 +80,7 @@ func TestConcurrentCallsOfAnySizeGetTheirResponses(t *testing.T) {
 				Method: testMethod, Header: hpack.HeaderField{Name: "name", Value: name},
 				Message: [2][]byte{message[:len(message)/3], message[len(message)/3:]},
 			})
-			assert.NoError(t, err)
-			assert.True(t, bytes.Equal(message[len(message)/2:], response.Message))
+			assert.True(t, bytes.Equal(message[len(message)/2:], response.Message), "error: %v", err)
 			assert.Equal(t, name, response.GetField("echo"))
 		})
 	}

@@ -126,7 +126,8 @@ func (c *Connection) queueCall(sender *call) bool {
 		flags = http2.FlagDataEndStream
 	}
 	c.output.reserveBytes(frameHeaderSize + size)
-	frames := append(c.output.frames, 0, byte(size>>8), byte(size), byte(http2.FrameData), byte(flags))
+	frames := c.output.frames
+	frames = append(frames, 0, byte(size>>8), byte(size), byte(http2.FrameData), byte(flags))
 	frames = binary.BigEndian.AppendUint32(frames, sender.streamID)
 	for index, part := range sender.unsentParts {
 		count := min(len(part), size)

@@ -83,8 +83,8 @@ func (c *connection) hasSpareCapacity() bool {
 	return c.topology.IsAvailable && !c.topology.IsOverloaded
 }
 
-// excludesTarget reports whether a new connection to candidate would lead to the node that the agent leaves. It requires
-// Pool.mutex.
+// excludesTarget reports whether a new connection to candidate would lead to the node that the agent leaves. It
+// requires Pool.mutex.
 func (c *connection) excludesTarget(candidate target) bool {
 	return candidate.Address == c.target.Address && (c.isAvoided() || c.isLeaving && c.target.isLearned)
 }
@@ -112,8 +112,8 @@ func (c *connection) export(ctx context.Context, payload Payload) Result {
 	return result
 }
 
-// applyAcknowledgement requires Pool.mutex. The chance to leave grows with the time since the previous response, so it is
-// the same for a busy and a quiet agent.
+// applyAcknowledgement requires Pool.mutex. The chance to leave grows with the time since the previous response, so it
+// is the same for a busy and a quiet agent.
 func (c *connection) applyAcknowledgement(result Result) {
 	if result.Arrival > c.estimateClock() {
 		c.clockTime, c.clockReadAt = result.Arrival, time.Now()

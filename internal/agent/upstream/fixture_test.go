@@ -214,7 +214,9 @@ func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
 	})
 	// Like a node, this lists the agent's zone first.
 	rand.Shuffle(len(topology.Nodes), reflect.Swapper(topology.Nodes))
-	slices.SortStableFunc(topology.Nodes, func(a, b agentapi.Node) int { return cmp.Compare(min(a.Zone, "b"), min(b.Zone, "b")) })
+	slices.SortStableFunc(topology.Nodes, func(a, b agentapi.Node) int {
+		return cmp.Compare(min(a.Zone, "b"), min(b.Zone, "b"))
+	})
 	return topology, host.Sleep(ctx, 5*time.Millisecond)
 }
 

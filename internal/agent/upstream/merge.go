@@ -65,8 +65,8 @@ func (r *Request) isMergeable() bool {
 		r.SpanCount <= maxGroupSpanCount/4 && len(r.Data) <= maxGroupSize/4
 }
 
-// getDelay returns the time for which a request of process may wait. That is no longer than the process has been idle, so
-// one that is behind, or that exports synchronously, never waits. It requires mutex.
+// getDelay returns the time for which a request of process may wait. That is no longer than the process has been idle,
+// so one that is behind, or that exports synchronously, never waits. It requires mutex.
 func (m *merger) getDelay(process uint64, now time.Time) time.Duration {
 	if process != m.lastProcess {
 		m.interval += (min(now.Sub(m.lastChange), 4*maxMergeInterval) - m.interval) / 8
@@ -92,7 +92,8 @@ func (m *merger) joinGroup(request *Request, process uint64, deadline time.Time)
 		g.isCopied, g.isDone = make(chan struct{}), make(chan struct{})
 		m.open, isLeader = g, true
 	}
-	g.payloads, g.spanCount, g.size = append(g.payloads, request.Data), g.spanCount+request.SpanCount, g.size+len(request.Data)
+	g.payloads = append(g.payloads, request.Data)
+	g.spanCount, g.size = g.spanCount+request.SpanCount, g.size+len(request.Data)
 	if deadline.After(g.deadline) {
 		g.deadline = deadline
 	}

@@ -33,7 +33,7 @@ func (c *fakeCluster) deliverSmallRequest(service string, timeout time.Duration)
 // runProcesses has each letter of services send count requests in turn, and returns the longest latency.
 func (c *fakeCluster) runProcesses(services string, count int, idleTime time.Duration) (maxLatency time.Duration) {
 	var processes sync.WaitGroup
-	for _, service := range strings.Split(services, "") {
+	for service := range strings.SplitSeq(services, "") {
 		processes.Go(func() {
 			for index := range count {
 				result, latency := c.deliverSmallRequest(service, 10*time.Second)
@@ -55,7 +55,7 @@ func TestRequestsOfSeveralProcessesShareCallsAndAreSentOnce(t *testing.T) {
 		const services = "abcdefghijklmnopqrstuvwx"
 		require.LessOrEqual(t, c.runProcesses(services, 50, 100*time.Millisecond), 40*time.Millisecond+maxMergeDelay)
 		require.Less(t, c.countExports(), len(services)*50/4)
-		for _, service := range strings.Split(services, "") {
+		for service := range strings.SplitSeq(services, "") {
 			require.Equal(t, 50, strings.Count(strings.Join(c.payloads, ""), buildRequestData(service)))
 		}
 	})

@@ -62,7 +62,8 @@ func (d *delivery) runRound(ctx context.Context, first *connection) {
 }
 
 func (r *round) startAttempt(ctx context.Context, c *connection) {
-	started, payload, finished := &attempt{connection: c, startedAt: time.Now(), isRepeat: r.pendingCount > 0}, r.Payload, r.finished
+	started := &attempt{connection: c, startedAt: time.Now(), isRepeat: r.pendingCount > 0}
+	payload, finished := r.Payload, r.finished
 	r.attempts = append(r.attempts, started)
 	r.pendingCount++
 	go func() {

@@ -82,8 +82,8 @@ func (p *Pool) resolveName(ctx context.Context, name string) (hostNames []string
 	return hostNames
 }
 
-// listCandidates returns the learned targets. With isUrgent, the zone of a node that has just failed comes last, because
-// each node of a failed zone would take a dial's timeout. It requires mutex.
+// listCandidates returns the learned targets. With isUrgent, the zone of a node that has just failed comes last,
+// because each node of a failed zone would take a dial's timeout. It requires mutex.
 func (p *Pool) listCandidates(isUrgent bool) []target {
 	var others, suspects []target
 	for _, candidate := range p.learned {

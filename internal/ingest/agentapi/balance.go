@@ -36,7 +36,8 @@ type Load struct {
 	// Latency is the mean time to an acknowledgement.
 	Latency   time.Duration
 	CoreCount int
-	// Efficiency is the node's span rate for each core when it was last slow, relative to that of its zone. It is at most 1.
+	// Efficiency is the node's span rate for each core when it was last slow, relative to that of its zone. It is at most
+	// 1.
 	Efficiency float64
 }
 

@@ -129,7 +129,8 @@ func (d *Directory) addReport(message *exchangeMessage) {
 
 // exchangeReports counts a member that does not answer as slow.
 func (d *Directory) exchangeReports(ctx context.Context, member *state.Member) {
-	message, err := exchangeMethod.CallWithTimeout(ctx, exchangeInterval, d.config.Network, member.GetPeer(), d.buildMessage())
+	message, err := exchangeMethod.CallWithTimeout(
+		ctx, exchangeInterval, d.config.Network, member.GetPeer(), d.buildMessage())
 	if err == nil {
 		d.addReport(message)
 		return

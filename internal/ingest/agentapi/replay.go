@@ -12,7 +12,8 @@ const (
 	replaySlowdown = 2
 	// A replay starts up to maxReplayLead after the outage, when the nodes are ready and the agents have reconnected.
 	maxReplayLead = 20 * time.Second
-	// maxReplayedOutage bounds the time for which a step of the cluster's clock, which looks like an outage, delays a replay.
+	// maxReplayedOutage bounds the time for which a step of the cluster's clock, which looks like an outage, delays a
+	// replay.
 	maxReplayedOutage = time.Hour
 )
 
@@ -25,8 +26,8 @@ type Replay struct {
 	Slowdown int
 }
 
-// getReplay returns the schedule for the latest time without a metadata leader. The spans of an outage of up to a window
-// need none.
+// getReplay returns the schedule for the latest time without a metadata leader. The spans of an outage of up to a
+// window need none.
 func getReplay(current *state.State) Replay {
 	gaps := current.Expiry.Gaps
 	if len(gaps) == 0 {

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// UnmapExecutablePages removes the unmodified pages of the executable from the process, which maps each again at its next
-// use. The initialization of all packages touches most pages once, and the kernel reclaims mapped pages last.
+// UnmapExecutablePages removes the unmodified pages of the executable from the process, which maps each again at its
+// next use. The initialization of all packages touches most pages once, and the kernel reclaims mapped pages last.
 func UnmapExecutablePages() {
 	executable, pathError := os.Executable()
 	mappings, readError := os.ReadFile("/proc/self/smaps")

@@ -31,12 +31,12 @@ const (
 type Fleet struct {
 	IsEnabled    bool     `name:"agents" help:"Give each host an agent, in this process."`
 	Zones        []string `name:"agent-zones" placeholder:"ZONE" help:"Zones in which the agents take turns."`
-	ProcessCount int      `name:"agent-processes" help:"Number of --hosts that share an agent, as processes do. Default: 1."`
+	ProcessCount int      `name:"agent-processes" help:"Number of --hosts that share an agent. Default: 1."`
 
 	agents []agent.Embedded
 }
 
-// Configure, if IsEnabled, makes load send through agents, which use credentials and load.Endpoints as they
+// Configure makes load send through agents, if IsEnabled. They use credentials and load.Endpoints as they
 // are when the load starts.
 func (f *Fleet) Configure(load *loadgen.Config, credentials *credential.ClientFlags) error {
 	if !f.IsEnabled && (len(f.Zones) > 0 || f.ProcessCount != 0) {
