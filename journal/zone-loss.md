@@ -36,16 +36,19 @@ Assembly's reserve of memory covered the partitions of one machine, and a zone h
 Each node checks its route to a silent peer by pinging it through the metadata nodes, until the peer is marked down. The random delay of a check was sized for one failed peer. With 44, the two remaining metadata nodes
 got about 3,000 forwarded pings a second (calculated), and the leader no longer got to the step that would have ended them. The number grows with the square of the nodes.
 
-A node's checks now wait for their delays one after another, so the cluster sends about 1,300 forwarded pings a second at any size. A node that has found one detour is in a partial partition, and
-runs its other checks at once.
+A node now checks one route at a time, so 1,000 nodes send about 600 forwarded pings a second (calculated). A node that has found one detour is in a partial partition, and runs its other checks at once.
+My first version only spaced the checks by their delays. That left 1,300 pings a second, which sufficed without TLS. With TLS the cluster had no stable leader a minute after the fault.
 
-| 132 nodes, verified | Kill | Pause, with TLS |
-|---|---|---|
-| The zone is marked down after | 9 s | PAUSE1 |
-| Healthy nodes marked down; refusals; violations | 0; 0; 0 | PAUSE2 |
-| Slowest request | 1.0 s | PAUSE3 |
-| Highest lag in samples; a bucket is sealed after at most | 32 s; 31 s | PAUSE4 |
-| Every copy is restored after | 41 s | PAUSE5 |
+| 132 nodes, verified | Kill, first version | Pause | Pause, with TLS |
+|---|---|---|---|
+| The zone is marked down after | 9 s | 9 s | 9 s |
+| Healthy nodes marked down; refused requests; violations | 0; 0; 0 | 0; 0; 0 | **2; 589**; 0 |
+| Slowest request | 1.0 s | 1.99 s | **25 s** |
+| Highest lag in samples; a bucket is sealed after at most | 32 s; 31 s | 29 s; 38 s | 83 s; 81 s |
+| Every copy is restored after | 41 s | 30 s | 53 s |
+
+With TLS, 33 nodes to a core were too many before the fault: handshakes timed out when the first traces were stored, and the leases expired in the two seconds before it. That is the known issue
+"Saturated cores". The cluster recovered by itself, and kept the deadline.
 
 The seals of such a cluster reach its members through [referrals](metadata-referrals.md).
 
