@@ -40,7 +40,7 @@ func (r *Record) hasReleasedLogsOutside(cluster *Record, self state.Replica) boo
 func (n *Node) checkDivergence(cluster *Record) error {
 	self := n.config.Self.GetReplica()
 	// After a restart, the local replica has a later LogStart than the stored record.
-	if !n.record.Load().hasReleasedLogsOutside(cluster, self) &&
+	if !n.GetRecord().hasReleasedLogsOutside(cluster, self) &&
 		!NewRecord(n.GetStoredState()).hasReleasedLogsOutside(cluster, self) {
 		return nil
 	}

@@ -78,7 +78,7 @@ type processHistory struct {
 	downCursors map[model.NodeID]model.Time
 }
 
-// RecordState takes each state that lists this process.
+// recordState takes each state that lists this process.
 func (h *processHistory) recordState(state *state.State) {
 	if h.registered == nil {
 		h.joinedAt, h.downCursors = state.Time.Add(-state.Settings.EpochLength), map[model.NodeID]model.Time{}
@@ -191,11 +191,14 @@ func (h *processHistory) findSharedEnd(self state.Replica) model.Time {
 	return end
 }
 
-// RecordState must receive each state that this process gets from a leader.
-func (n *Node) RecordState(current *state.State) {
-	if current.IsRegistered(n.config.Self.Process) {
-		n.historyMutex.Lock()
-		defer n.historyMutex.Unlock()
-		n.history.recordState(current)
+// AcceptState must receive each state that this process gets from a leader, and fails if the process must not follow it.
+func (n *Node) AcceptState(current *state.State) error {
+	if !current.IsRegistered(n.config.Self.Process) {
+		// The leader of another history can answer a heartbeat before a discovery round has found its record.
+		return n.checkDivergence(NewRecord(current))
 	}
+	n.historyMutex.Lock()
+	defer n.historyMutex.Unlock()
+	n.history.recordState(current)
+	return nil
 }

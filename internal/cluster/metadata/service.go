@@ -257,7 +257,9 @@ func (s *Service) receiveDeltas(encodedDeltas [][]byte) error {
 	if state == previous.state {
 		return nil
 	}
-	s.Bootstrap.RecordState(state)
+	if err := s.Bootstrap.AcceptState(state); err != nil {
+		return err
+	}
 	s.declarePlacements(state)
 	s.view.Store(&stateView{state: state, replaced: make(chan struct{})})
 	close(previous.replaced)
