@@ -39,7 +39,7 @@ has allocation at 0.5 µs, so they are not pooled.
 
 ## Gains
 
-`experiments/replay/compare.sh` on a dedicated 32-vCPU machine, three alternating runs, verified. The nodes use TLS, and have a 4 s
+The loads ran side by side, as in `experiments/replay/compare.sh`, on a dedicated 32-vCPU machine: three alternating runs, verified. The nodes use TLS, and have a 4 s
 window and 12 s buckets, so their fixed costs are higher than the defaults'. Cells are thousands of spans per CPU-second.
 
 These changes alone, on `088760fc`, before workers yielded:
@@ -54,6 +54,23 @@ These changes alone, on `088760fc`, before workers yielded:
 The first and third rows give **82 µs a request before and 51 µs after**. Of the 51, an estimated 15 are the Huffman tables, the cold
 templates and the other fixed costs of a small scan. The parts of the change were not timed apart. An HTTP load in those runs
 is omitted: its generator opened a connection for each waiting request, and both versions spent most of their time in handshakes.
+
+The remaining figures are from a **busy** machine. They compare `43a59d3` with a later main, which also has traffic metrics and other changes.
+
+| Load | `43a59d3` | Main |
+|---|---|---|
+| gzip, 32 spans a request, 100,000 spans/s, each alone | 166, with a p99 of 67 ms | 185, with 60 ms |
+| The same, twice side by side on four saturated cores | 178, 158, with 84 and 317 ms | 186, 151, with 1,671 and 733 ms |
+| OTLP/HTTP, 32, 50,000, side by side | 106, with 86 ms and 571 MB | 120, with 172 ms and 430 MB |
+| zstd, 20,000 services, 100,000, side by side | 220, of which limits are 5.9% | 184, with 2.5% |
+| One node on 12 cores, in million spans/s: three unverified runs of `experiments/replay/run.sh` | 2.6, 2.8, 3.1 | 6.9, 6.6, 6.4 |
+
+In the second row's last pair, requests took 1.74 s of the profile instead of 2.25, but everything else 3.10 s instead of 2.56. With
+these changes alone, the zstd load went from 194 to 200. Two HTTP pairs at 70,000 spans/s overloaded their cores, and gave no result.
+
+**The 12 million spans/s of one node are not shown.** Those runs were uncompressed and without TLS. The node used about six cores, and
+I did not find out whether it or the client was the limit. Its first second after idling had a third of the later rate.
+On the dedicated machine, `088760fc` reached 8 million, and the present workers were not measured there.
 
 ## What failed
 
