@@ -20,11 +20,11 @@ a template of its own was parsed twice or logged whole. A captured span took 56 
 | Only shared templates | | Not built. Fleet-wide templates lose the digits in URLs, and a request of 32 spans would repeat most names: with specific templates only after 16 spans, such requests took 68.4 bytes instead of 66.1. |
 | When a name gets a template | After 4, 16, 64 or 250 spans | 4. With each service's own names, records and definitions together took 73.9, 73.6, 73.8 and 74.1 bytes. With names that services share, 4 took 0.6 to 1.9 fewer than 16. |
 | Values across 128 bytes | Two kinds of slot, so 2^N shapes; or a length of either width | Either width, read without a branch. A slot's key costs one more comparison. |
-| Finding the template | Up to seven candidates for a name and size | One guess, and then the span's shapes. A size gets a hint only if it tells templates apart. The table shrank from 512 KiB to 120 KiB in an agent. |
+| Finding the template | Up to seven candidates for a name and size | One guess, and then the span's shapes. A size gets a hint only if it tells templates apart. An agent's tables shrank from 640 to 130 KiB. |
 | Rows | S2: 2.6 bytes, 17 + 9 ns. zstd: 1.7 bytes, 63 + 25 ns. Or fixed codes. | Fixed codes: 1.4 bytes, and the times lose their padding too. They need no table, so small requests gain as well. |
 | Literals from agents | S2: 12.2 bytes, 57 + 39 ns. zstd: 8.3 bytes, 200 + 55 ns. Its default level: 8.0. A dictionary of values, and zstd: 6.3, 122 + 32 ns. | zstd from 1 KiB on. The dictionary was only simulated: it saves 2 bytes on few services, but in a large fleet each log would define its values again. |
 | Inflating on the node | Never, with the sizes of slots outside the block; or always | Always. Only decompressing shows that a block decodes, labels and keep rules read slots, and outside sizes would cost 1.9 bytes. |
-| Definitions for many epochs | | Not built. They are 0.3 to 3.6 bytes of a span below, and a log's repair, release and archive would each depend on other files. |
+| Definitions for many epochs | | Not built. They are 0.2 to 3.6 bytes of a span below, and a log's repair, release and archive would each depend on other files. |
 
 The pairs of times are for compressing and decompressing, in ns a span on a busy machine.
 
@@ -57,6 +57,22 @@ A sent frame excludes gRPC's and TLS's own bytes.
 
 These are the CPU times of one run in which both builds shared a core, and repeated the last third three times. Such runs differ by up to 30%.
 **The bytes cost CPU time:** packing rows and zstd take what the other changes save, and the direct scan is about a fifth slower.
+
+### The cluster
+
+Three nodes with TLS took 60,000 spans/s of `--profile target --services 20000 --flows 40000 --hosts 240` without links, in buckets of 20 s. Each group of rows is one
+verified run on a busy machine, whose clusters shared four cores. `experiments/large-fleet.sh` is the larger comparison for an idle machine, and has not been run.
+
+| Build and input | Spans per server CPU-second | Peer bytes a span | Peak RSS, MB | Encoding and definitions, of the CPU time |
+|---|---|---|---|---|
+| Just before this change, agents | 91,800 | 303 | 765 | |
+| With it, agents | 91,200 | 289 | 761 | |
+| 43a59d3, zstd | 77,800 | 308 | 754 | 7.8% |
+| 88ad7134, zstd | 73,700 | 399 | 965 | 6.9% |
+| 88ad7134, agents | 76,200 | 372 | 920 | 4.1% |
+
+**The targets of 3 and 2 times are missed, and this stage cannot reach them:** it is under a tenth of such a run, in which storing new flows dominates. The last
+two rows include many other changes, and the cause of their further bytes and memory was not isolated.
 
 ## What failed
 
