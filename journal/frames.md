@@ -33,7 +33,7 @@ decompression of their literals. The agent's is about 400: 100 for the scan and 
 
 ## The agent
 
-`experiments/agent-cost.sh` ran both binaries at the same time, three times. In µs a span:
+`bench/agent-cost.sh` ran both binaries at the same time, three times. In µs a span:
 
 | Load | OTLP with snappy | Frames |
 |---|---|---|

@@ -1,0 +1,17 @@
+# Replaying spools in step
+
+**Problem.** After an outage each agent sent its backlog as fast as it could. A busy host then sent its part of a trace long after a quiet one, and that part counted as late.
+
+| Option | Why not |
+|---|---|
+| Newest first, which needs only the outage's end | A link's target would arrive after its source. |
+| At a fixed multiple of 5 minutes after the receipt, with no help from the cluster | An hour's outage would multiply the load by 12, and a short one wait 5 minutes. |
+| Nodes take the longest outage that agents report | One host that was cut off for a day would delay all. |
+| **The gap between two versions of the metadata** | Chosen. The state already has it, for retention. |
+
+An agent converts a file's age to cluster time, so the hosts' clocks need not agree. The replay runs at half speed: at full speed a cluster at 55% would be overloaded, and
+at a quarter a trace that spans 5 s of batches would span 20 s of its 30 s window.
+
+Traces at both ends of the outage are still torn. An outage in which the metadata group keeps working has no schedule.
+
+In virtual time, with a stop of 3 minutes and spans that wait up to 2 s on their hosts, 564 of 571 traces arrived whole through 6 agents.
