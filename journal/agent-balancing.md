@@ -30,7 +30,8 @@ second was 55 to 300 ms, because the limit stops a node for a whole burst of wor
 | A zone killed, at 170,000 spans/s | 203; 358 | 0.3% | No |
 | A zone paused, at 180,000 spans/s and 0.12 cores: two zones | 291 and 334; 434 and 459 | 1.3% | No |
 | All nine restarted within 13 s | **2,490; 4,293** | 9.1% | Yes |
-RESTART
+| All nine restarted, 7 s apart, at 200,000 spans/s | 214; 512 | 0.3% | No |
+
 In the fast restart the last nodes had 100 agents each, while the restarted ones were still empty. At 1.3 to 4 times the throughput, with 0.06 cores, second copies
 were 0.1%. There were 1.8 attempts for each export, since refusals are retried. At about 20 times, refusing took about a quarter of the nodes' time, and their throughput collapsed.
 

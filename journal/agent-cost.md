@@ -4,7 +4,7 @@
 
 ## The client
 
-grpc-go has a write buffer and three goroutines for each connection, and cannot tell whether a failed call was sent. `grpcclient` has 550 lines. Both agents ran at the same time, once,
+grpc-go has a write buffer and three goroutines for each connection, and cannot tell whether a failed call was sent. `grpcclient` has 570 lines. Both agents ran at the same time, once,
 at 670 spans/s. The new one also had the node's new gRPC server as its receiver, so the gain is that of both.
 
 | µs a span: generated; captured | grpc-go | `grpcclient` |
