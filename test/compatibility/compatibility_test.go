@@ -8,6 +8,7 @@ import (
 	"archive/zip"
 	"flag"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,7 +143,7 @@ func TestFixturesOfReleasesOpen(t *testing.T) {
 		require.NotEmpty(t, paths)
 		for _, path := range paths {
 			t.Run(filepath.Base(path), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) { scenario.check(t, path) })
+				runInBubble(t, func(t *testing.T) { scenario.check(t, path) })
 			})
 		}
 	}
@@ -154,7 +155,15 @@ func TestFixtureOfThisVersionOpens(t *testing.T) {
 		if *newFixtureName != "" {
 			path = filepath.Join("testdata", *newFixtureName+scenario.suffix)
 		}
-		synctest.Test(t, func(t *testing.T) { scenario.write(t, path) })
-		synctest.Test(t, func(t *testing.T) { scenario.check(t, path) })
+		runInBubble(t, func(t *testing.T) { scenario.write(t, path) })
+		runInBubble(t, func(t *testing.T) { scenario.check(t, path) })
 	}
+}
+
+// runInBubble is synctest.Test. It first empties every sync.Pool, because a pooled zstd decoder has a channel that
+// belongs to the bubble which created it.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	runtime.GC()
+	runtime.GC()
+	synctest.Test(t, test)
 }

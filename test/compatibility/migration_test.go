@@ -2,7 +2,6 @@ package compatibility
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +17,7 @@ var backlogPaths = []string{
 func runWithBacklogs(t *testing.T, test func(*testing.T, *simcluster.Cluster)) {
 	for _, path := range backlogPaths {
 		t.Run(path, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { test(t, loadBacklogFixture(t, path)) })
+			runInBubble(t, func(t *testing.T) { test(t, loadBacklogFixture(t, path)) })
 		})
 	}
 }
@@ -61,7 +60,7 @@ func TestUpgradeRefillsAnEmptiedNode(t *testing.T) {
 }
 
 func TestUpgradeReplacesADamagedClusterRecord(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		c := loadBacklogFixture(t, backlogPaths[1])
 		require.NoError(t, host.WriteFile(c.Hosts[1].Disk, "/data/cluster", []byte("damaged")))
 		c.StartNodes()

@@ -85,9 +85,9 @@ func writeWaitingLinks(t *testing.T) {
 
 func TestWaitingLinksOfFormatVersion5JoinTheirGroups(t *testing.T) {
 	if *writesWaitingLinks {
-		synctest.Test(t, writeWaitingLinks)
+		runInBubble(t, writeWaitingLinks)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		archive, err := zip.OpenReader(waitingLinksPath)
 		require.NoError(t, err)
 		defer archive.Close()

@@ -26,7 +26,7 @@ func EncodeFile(version model.FormatVersion, value any) []byte {
 	return compressVersioned(version, binary.BigEndian.AppendUint64(encoded, xxh3.Hash(encoded)))
 }
 
-// DecodeFile reverses EncodeFile, and verifies the checksum if data has one.
+// DecodeFile reverses EncodeFile, and verifies the checksum, which only a file of format version 3 may lack.
 func DecodeFile(data []byte, destination any) error {
 	encoded, err := decompressVersioned(data)
 	if err != nil {
@@ -34,6 +34,9 @@ func DecodeFile(data []byte, destination any) error {
 	}
 	content := encoded[:max(len(encoded)-checksumSize, 0)]
 	hasChecksum := bytes.HasSuffix(content, []byte(checksumPrefix))
+	if !hasChecksum && decodeVersionByte(data[0]) > model.FormatVersion3 {
+		return errors.New("the checksum is missing")
+	}
 	if hasChecksum && binary.BigEndian.Uint64(encoded[len(content):]) != xxh3.Hash(content) {
 		return errors.New("the checksum does not match the content")
 	}
