@@ -22,6 +22,8 @@ func TestIgnoredSpansKeepTheirLabelsFromABucketAfterTheUpgrade(t *testing.T) {
 		released := *loop.state.Identity[1]
 		require.False(t, released.KeepsIgnoredLabels)
 
+		// Rules that are still scheduled would be replaced instead.
+		loop.timeOffset += released.From.Sub(loop.state.Time)
 		loop.commitChange(func(next *state.State) { *next = *BuildMigratedState(loop.state, nil) })
 		loop.runSteps(5)
 		require.Equal(t, released, *loop.state.Identity[1])
