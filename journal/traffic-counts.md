@@ -23,7 +23,18 @@ counts. No series lacked its names, and none overflowed.
 
 ## Speed
 
-RESULTS
+**The limit of 8% is missed.** Four clusters of three nodes ran at once on a 32-core machine, with and without the call of `countTrace`. Each was offered
+1,000,000 spans/s with TLS and zstd, a window of 10 s and a report interval of 5 s. The load was too high for that machine: every cluster refused requests, and
+no run ended with a complete verification. So the ratios are only a guide.
+
+| Three runs | ns a span, with traffic | Without | Ratio |
+|---|---|---|---|
+| 40,000 flows | 2,915; 2,630; 2,930 | 2,860; 2,279; 2,479 | 1.02; 1.15; 1.18 |
+| 15,000 flows | 3,223; 2,481; 2,381 | 2,535; 2,119; 2,090 | 1.27; 1.17; 1.14 |
+
+Peak RSS was 0.5 to 1.4 GB higher for three nodes, and peer traffic up to 17 bytes a span. Profiles give the counting itself 6 to 8% of a node. The counts
+explain about 4 of those bytes. The clusters were under a minute old, so the rest is probably the reading and sending of names, which ends once a node knows its
+labels. That was not isolated, and a steady state was not measured. If names are the cause, let a shard ask for those that it lacks, so that the cluster reads each once and not once a node.
 
 These were measured on a busy machine, with both variants on one core at the same time unless stated.
 
