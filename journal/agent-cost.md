@@ -31,7 +31,7 @@ their fixed costs dominate, so the run does not test the target of three times.
 | Agents with one process | 93,000 | 34; 89 |
 | Agents with 16 processes | 98,000 | 54; 122 |
 
-Three runs at 200,000 spans/s gave no figure, because the machine lost up to half of its time to the hypervisor.
+At 90,000 spans/s, the first and the last gave 166,000 and 204,000, with a p99 of 210 and 179 ms. Three runs at 200,000 spans/s gave no figure, because the machine lost up to half of its time to the hypervisor.
 
 ## Memory
 

@@ -14,4 +14,14 @@ at a quarter a trace that spans 5 s of batches would span 20 s of its 30 s windo
 
 Traces at both ends of the outage are still torn. An outage in which the metadata group keeps working has no schedule.
 
-In virtual time, with a stop of 3 minutes and spans that wait up to 2 s on their hosts, 564 of 571 traces arrived whole through 6 agents.
+These runs are in virtual time, with a stop of 3 minutes and spans that wait up to 2 s on their hosts. One host has every root.
+
+| Whole traces | With the schedule | Without |
+|---|---|---|
+| 6 agents | 98.8% | 99.5% |
+| 6 agents; 250 ms of delay on the busiest | 98.6% | 37% |
+| 200 agents | 99.0% | Not run |
+| 200 agents; the same delay | **6%** | 4% |
+
+In the last row that host had to replay 55 files a second. It sends 8 of a service at a time, which gave about 30, so it fell behind the schedule.
+At a latency of 50 ms, the limit is a service that sent 320 requests a second on one host.

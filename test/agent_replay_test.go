@@ -17,6 +17,7 @@ import (
 
 	"flowdedup/internal/agent"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
 )
@@ -61,7 +62,8 @@ func TestTracesThatAgentsSpoolInAnOutageArriveWhole(t *testing.T) {
 			config := agent.Config{SpoolDirectory: "/spool", SpoolSize: 1 << 30}
 			agents = append(agents, startAgentOnMachine(t, c, fmt.Sprint("agent", index), config))
 		}
-		agents[0].machine.SetReadLatency(30 * time.Millisecond)
+		// Without a schedule, this agent would need several windows for its backlog.
+		agents[0].machine.SetLink(simhost.Link{Delay: 250 * time.Millisecond})
 		var outage sync.WaitGroup
 		outage.Go(func() {
 			time.Sleep(3 * time.Second)
