@@ -80,7 +80,7 @@ func (t *Table) setNames(requested map[uint64]Example, names map[uint64]string, 
 		named := &t.shards[found.shard][found.index]
 		name, isFound := names[named.subject]
 		if isFound {
-			named.name = copyName(name)
+			named.name = t.addName(strings.ToValidUTF8(name, ""))
 		}
 		found.isNamed = isFound || named.subject == overflowSubject && t.services[named.service].isNamed
 		if found.isNamed || t.examples[hash] == example {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -50,8 +51,11 @@ type entry struct {
 	sentAt model.Time
 	seriesID
 	// name is that of an operation. It is OverflowName until readNames has found it.
-	name string
+	name nameRange
 }
+
+// nameRange locates a name in Table.names. Unlike a string, it is no work for the garbage collector.
+type nameRange struct{ start, end uint32 }
 
 // reference locates an entry: Table.shards[shard][index].
 type reference struct {
@@ -80,7 +84,8 @@ type Table struct {
 	createdAt   model.Time
 	seriesLimit int
 	// seed keeps clients from choosing labels with long probe sequences.
-	seed uint64
+	seed         uint64
+	overflowName nameRange
 	// naming is held during readNames.
 	naming chan struct{}
 
@@ -88,6 +93,7 @@ type Table struct {
 	// slots is a hash table with linear probing, at most half full.
 	slots       []slot
 	shards      [][]entry
+	names       strings.Builder
 	seriesCount int
 	services    map[summary.ServiceHash]service
 	// examples has the newest span of each operation without names, by its hash.
@@ -98,11 +104,19 @@ type Table struct {
 
 // NewTable returns an empty table for up to 256 shards. A quarter of seriesLimit is reserved for overflow series.
 func NewTable(shardCount, seriesLimit int, now model.Time) *Table {
-	return &Table{
+	t := &Table{
 		createdAt: now, seriesLimit: seriesLimit, seed: rand.Uint64() | 1, naming: make(chan struct{}, 1),
 		slots: make([]slot, initialSlotCount), shards: make([][]entry, shardCount),
 		services: map[summary.ServiceHash]service{}, examples: map[uint64]Example{},
 	}
+	t.overflowName = t.addName(OverflowName)
+	return t
+}
+
+func (t *Table) addName(name string) nameRange {
+	start := t.names.Len()
+	t.names.WriteString(name)
+	return nameRange{uint32(start), uint32(t.names.Len())}
 }
 
 // GetSuccessor returns t, or an empty table if series that no longer occur may keep new ones out of t.
@@ -173,14 +187,15 @@ func (t *Table) addEntry(id seriesID, shard uint8) *slot {
 	added := t.findSlot(id.getHash())
 	added.hash, added.reference = id.getHash(), reference{index: uint32(len(t.shards[shard])), shard: shard}
 	added.isNamed = id.kind == Edge || id.service == otherServices
-	t.shards[shard] = append(t.shards[shard], entry{seriesID: id, name: OverflowName})
+	t.shards[shard] = append(t.shards[shard], entry{seriesID: id, name: t.overflowName})
 	return added
 }
 
 // describeEntry requires the lock. isFinal is false if a name is missing, because its example was lost. An edge's
 // services have their names from the operations of its two spans.
 func (t *Table) describeEntry(source *entry) (series Series, isFinal bool) {
-	series = Series{Kind: source.kind, Class: source.class, Service: model.OtherServices, Name: source.name}
+	name := t.names.String()[source.name.start:source.name.end]
+	series = Series{Kind: source.kind, Class: source.class, Service: model.OtherServices, Name: name}
 	if source.service == otherServices {
 		return series, true
 	}
