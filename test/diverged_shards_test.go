@@ -82,7 +82,7 @@ func runMeetingAfterRollback(t *testing.T, isDownInBackup bool) {
 		time.Sleep(90 * time.Second)
 		require.Len(t, c.Exits, 1, "node d must have exited")
 		if isDownInBackup {
-			<-c.Exits
+			require.Error(t, <-c.Exits)
 			c.RestartNode(3)
 			time.Sleep(30 * time.Second)
 			require.Len(t, c.Exits, 1, "node d must not rejoin with its replicas")

@@ -191,7 +191,7 @@ func (h *processHistory) findSharedEnd(self state.Replica) model.Time {
 	return end
 }
 
-// AcceptState must receive each state that this process gets from a leader, and fails if the process must not follow it.
+// AcceptState must receive each state that this process gets from a leader. It fails if the process must stop.
 func (n *Node) AcceptState(current *state.State) error {
 	if !current.IsRegistered(n.config.Self.Process) {
 		// The leader of another history can answer a heartbeat before a discovery round has found its record.
