@@ -25,6 +25,7 @@ import (
 	"flowdedup/internal/query/admin"
 	"flowdedup/internal/query/analysis"
 	"flowdedup/internal/query/jaeger"
+	"flowdedup/internal/query/metrics"
 	"flowdedup/internal/query/records"
 	"flowdedup/internal/query/search"
 )
@@ -141,6 +142,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	records.RegisterRoutes(n.queries)
 	analysis.RegisterRoutes(n.queries)
 	search.RegisterRoutes(n.queries)
+	metrics.RegisterRoutes(n.queries)
 	jaeger.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{
 		Node: n.ID, Metadata: n.metadata, Commands: n.metadata.Admin, Bootstrap: n.metadata.Bootstrap,

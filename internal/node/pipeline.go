@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/export"
+	"flowdedup/internal/store/exemplar"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/search"
@@ -268,4 +269,5 @@ func (p *pipeline) startRegistry() {
 		ReadPool: n.reads.Shards, Metrics: n.Metrics,
 	})
 	search.Serve(p.registry)
+	exemplar.Serve(p.registry)
 }

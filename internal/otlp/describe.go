@@ -26,8 +26,8 @@ type SpanDescription struct {
 	IsIgnored bool
 	// StartTime and EndTime are Unix nanoseconds.
 	StartTime, EndTime uint64
-	// Kind is a value of OTLP's SpanKind.
-	Kind int32
+	// Kind and StatusCode are values of OTLP's SpanKind and StatusCode.
+	Kind, StatusCode int32
 }
 
 // DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
@@ -78,6 +78,7 @@ func (d *Describer) VisitSpans(data []byte, rules *model.IdentityRules, visit fu
 		span.Label = labeler.combineTerms(hashName(operation), state.statusCode)
 		span.IsIgnored = canIgnoreSpan(span.ParentID, state.hasError()) && labeler.isIgnoredName(operation)
 		span.StartTime, span.EndTime, span.Kind = state.startTime, state.endTime, state.kind
+		span.StatusCode = state.statusCode
 		visit(span)
 	}
 	return nil

@@ -66,7 +66,7 @@ func sumSamples(totals []Counts, samples []sample) {
 		counts, bin := &totals[added.getIndex()], added.fields>>countBits&(1<<binBits-1)
 		counts.Seconds += float64(added.seconds)
 		counts.Bins[bin] += added.fields & maxSampleCount
-		counts.binMask |= 1 << bin
+		counts.BinMask |= 1 << bin
 	}
 }
 
@@ -77,7 +77,7 @@ func (c *Combiner) moveCounts(report *model.TrafficReport, table *Table, totals 
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
 	for index := range totals {
-		if totals[index].binMask == 0 {
+		if totals[index].BinMask == 0 {
 			continue
 		}
 		// Only this shard's reports use the fields key and sentAt.
@@ -86,13 +86,13 @@ func (c *Combiner) moveCounts(report *model.TrafficReport, table *Table, totals 
 		if key == 0 || c.From.Sub(source.sentAt) >= NameLifetime {
 			series, isFinal := table.describeEntry(source)
 			start := len(report.Series)
-			report.Series = appendSeries(report.Series, &series)
+			report.Series = AppendSeries(report.Series, &series)
 			key = hashSeries(report.Series[start:])
 			if isFinal {
 				source.key, c.sentEntries[table] = key, append(c.sentEntries[table], uint32(index))
 			}
 		}
-		report.Counts, totals[index] = appendCounts(report.Counts, key, &totals[index]), Counts{}
+		report.Counts, totals[index] = AppendCounts(report.Counts, key, &totals[index]), Counts{}
 	}
 }
 

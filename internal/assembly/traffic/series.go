@@ -52,13 +52,35 @@ type Series struct {
 	Service, Name string
 }
 
-// Key identifies a Series on all nodes.
+// Key identifies a Series on all nodes. It has the kind, the class and a hash of the names, from the highest bits down.
 type Key uint64
 
-// GetKey returns the key of s.
-func (s *Series) GetKey() Key { return hashSeries(appendSeries(nil, s)) }
+// NameHashBits is the size of the hash in a Key.
+const NameHashBits = 56
 
-func hashSeries(encoded []byte) Key { return Key(xxh3.Hash(encoded)) }
+const (
+	classBits = 6
+	classMask = (1<<classBits - 1) << NameHashBits
+)
+
+// GetKind returns Series.Kind.
+func (k Key) GetKind() Kind { return Kind(k >> (NameHashBits + classBits)) }
+
+// GetClass returns Series.Class.
+func (k Key) GetClass() summary.Class { return summary.Class(k & classMask >> NameHashBits) }
+
+// GetNameHash returns the hash of Series.Service and Series.Name.
+func (k Key) GetNameHash() uint64 { return uint64(k) % (1 << NameHashBits) }
+
+// ClearClass returns the key of the series that has the class zero, and is otherwise equal.
+func (k Key) ClearClass() Key { return k &^ classMask }
+
+// GetKey returns the key of s.
+func (s *Series) GetKey() Key { return hashSeries(AppendSeries(make([]byte, 0, 128), s)) }
+
+func hashSeries(encoded []byte) Key {
+	return Key(encoded[0]<<classBits|encoded[1])<<NameHashBits | Key(xxh3.Hash(encoded[2:])>>(64-NameHashBits))
+}
 
 // ListBounds returns the inclusive upper bound of each bin but the last.
 func (k Kind) ListBounds() (bounds []time.Duration) {
@@ -81,7 +103,8 @@ func findBin(nanoseconds uint64, kind Kind) uint32 {
 	return uint32(min(bits.Len64(units), boundCount))
 }
 
-func appendSeries(data []byte, s *Series) []byte {
+// AppendSeries appends an element of model.TrafficReport.Series.
+func AppendSeries(data []byte, s *Series) []byte {
 	data = append(data, byte(s.Kind), byte(s.Class))
 	for _, text := range [...]string{s.Service, s.Name} {
 		data = append(binary.AppendUvarint(data, uint64(len(text))), text...)

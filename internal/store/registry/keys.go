@@ -44,6 +44,7 @@ const (
 	pinnedLateTable     table = 'L'
 	ruleCountsTable     table = 'R'
 	ruleSecondTable     table = 'Q'
+	trafficTable        table = 'T'
 )
 
 const (

@@ -11,6 +11,7 @@ import (
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/store/counters"
 )
 
 // machine is the consensus.StateMachine of one shard.
@@ -27,6 +28,7 @@ type machine struct {
 	areCursorsDirty bool
 	dirtyBuckets    map[model.Time]*BucketSummary
 	counts          countsCache
+	traffic         counters.Store
 	// lossyBuckets covers the buckets with MayHaveLostSpans, and may include expired ones. Its array is never modified.
 	lossyBuckets []model.TimeRange
 
@@ -61,6 +63,7 @@ func (m *machine) Load(reader *consensus.Reader) error {
 	m.loadCursors()
 	m.loadLossyBuckets()
 	m.replayJournal()
+	m.loadTraffic()
 	m.publishState()
 	return m.err
 }

@@ -57,6 +57,7 @@ func (m *machine) updateReported(countsLimit int) {
 		m.foldJournal(countsLimit)
 		m.deleteRows(stagingTable, model.TimeRange{To: reported})
 	}
+	m.compactTraffic()
 }
 
 // applyContent stages part or, if it is the last one, applies the report. It returns whether the
@@ -86,6 +87,7 @@ func (m *machine) applyContent(part *reportPart) bool {
 	totals := m.applyClaims(part.Range.From, content.Claims)
 	totals.SpanCount = content.SpanCount
 	m.applyMatches(content.Matches)
+	m.applyTraffic(part, content.Traffic)
 	for _, late := range content.Late {
 		m.addLateCount(bucket, &late)
 		totals.LateSpanCount += late.SpanCount

@@ -65,6 +65,7 @@ func New(config Config) *Service {
 	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
 	handleUnqueuedRead(s, t, getRuleCountsMethod, (*Snapshot).getRuleCounts)
 	handleUnqueuedRead(s, t, listKeptMethod, (*Snapshot).listKeptTraces)
+	handleRead(s, t, listTrafficMethod, (*Snapshot).listTraffic)
 	handleRead(s, t, listLatePartsMethod, (*Snapshot).listLateParts)
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(newCollector(s))

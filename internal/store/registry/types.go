@@ -220,6 +220,8 @@ type ShardState struct {
 	LateSumsFrom model.Time `cbor:",omitempty"`
 	// FoldCount counts the times that the journal of claims was folded into the counts table.
 	FoldCount uint64
+	// TrafficRowEnd is the number of the next row of the traffic counters.
+	TrafficRowEnd uint64 `cbor:",omitempty"`
 	// NewestFoldedBucket is the last bucket that has entries in the counts table.
 	NewestFoldedBucket model.Time
 	// ExpiredBefore is the start of the oldest bucket that retention has not removed.

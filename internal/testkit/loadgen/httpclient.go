@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -59,8 +60,14 @@ func (c *Config) SendAPIRequest(
 	return response.Body, nil
 }
 
+// ErrNotFound is the error of a response with the status 404.
+var ErrNotFound = errors.New("HTTP status 404")
+
 // readStatusError returns an error with the status code of response and the start of its body.
 func readStatusError(response *http.Response) error {
 	message, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // The body only adds detail to the error.
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%w: %q", ErrNotFound, message)
+	}
 	return fmt.Errorf("HTTP status %d: %q", response.StatusCode, message)
 }

@@ -1,6 +1,9 @@
 package loadgen
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // Loops lists the span indexes of a flow that stand for several spans. Those are siblings without children, which are
 // sent together and differ only in their IDs, times and random values.
@@ -41,4 +44,21 @@ func (s *flowSpan) getIterationTimes(iteration int, spanID, start, end uint64) (
 	step := (end - start) / (1 + uint64(s.repeatCount))
 	first = start + uint64(iteration)*step + spanID>>32%(1+step/8)
 	return first, first + step/2 + spanID%(1+step/4)
+}
+
+// AppendSpanDurations appends the duration of each span that EncodeTrace returns for trace, which is one of flow. A span
+// that ends before its start has 0.
+func (w *Workload) AppendSpanDurations(durations []time.Duration, trace TraceNumber, flow int32) []time.Duration {
+	key, traceFlow := w.getTraceKey(trace), &w.catalog.flows[flow]
+	nanoseconds := w.getTraceNanoseconds(key, traceFlow)
+	for index := range traceFlow.spans {
+		span := &traceFlow.spans[index]
+		start, end := span.getOffsets(nanoseconds)
+		for iteration := range 1 + int(span.repeatCount) {
+			spanID := deriveSpanID(key, index+iteration*maxTraceSpans)
+			first, last := span.getIterationTimes(iteration, spanID, start, end)
+			durations = append(durations, time.Duration(max(first, last)-first))
+		}
+	}
+	return durations
 }

@@ -101,6 +101,8 @@ type Ledger struct {
 	Novelties []StoredNovelty
 	// HasOtherRecords is true if the cluster has had records of another client or shard.
 	HasOtherRecords bool
+	// Traffic is nil if the traffic metrics cannot be checked.
+	Traffic *TrafficLedger
 }
 
 // WriteLedger writes ledger to the file at path.

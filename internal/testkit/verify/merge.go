@@ -16,7 +16,11 @@ type Report struct {
 	CountedLateSpans int64 `json:"counted_late_spans"`
 	// CountedLateErrors is the increase of spans_late_with_error, or -1 if the server lacked it at the start.
 	CountedLateErrors int64 `json:"counted_late_errors"`
-	Violations        `json:"violations"`
+	// TrafficSeries is the number of operations and edges whose metrics were checked. OverflowCount counts the spans and
+	// calls of their overflow series.
+	TrafficSeries int   `json:"traffic_series"`
+	OverflowCount int64 `json:"traffic_overflow_count"`
+	Violations    `json:"violations"`
 }
 
 func (r *Report) String() string {
@@ -24,9 +28,13 @@ func (r *Report) String() string {
 	for _, violations := range r.Violations {
 		violationCount += violations.Count
 	}
-	kept := ""
+	optional := ""
 	if r.KeptTraces > 0 {
-		kept = fmt.Sprintf("kept traces: %d\n", r.KeptTraces)
+		optional = fmt.Sprintf("kept traces: %d\n", r.KeptTraces)
+	}
+	if r.TrafficSeries > 0 {
+		optional += fmt.Sprintf("traffic metrics: %d series, %d spans and calls in overflow\n",
+			r.TrafficSeries, r.OverflowCount)
 	}
 	return fmt.Sprintf("traces: %d counted, %s expected, %d ambiguous\n"+
 		"late spans: %d counted, %s expected\n"+
@@ -34,7 +42,7 @@ func (r *Report) String() string {
 		"after a bucket closed: last complete record stored in %.1f s, sealed in %.1f s\n"+
 		"violations: %d",
 		r.CountedTraces, r.ExpectedTraces, r.AmbiguousTraces, r.CountedLateSpans, r.ExpectedLateSpans,
-		r.Records, r.OnceOnlyRecords, r.LinkedTraces, kept,
+		r.Records, r.OnceOnlyRecords, r.LinkedTraces, optional,
 		float64(r.MaxStoreDelayMs)/1000, float64(r.MaxSealDelayMs)/1000, violationCount)
 }
 
@@ -73,6 +81,7 @@ func MergeLedgers(ledgers []*Ledger) (*Report, error) {
 		checkFlows(ledgers, &violations)
 		checkNovelty(ledgers, &violations)
 		report.checkTotals(ledgers, &violations)
+		report.checkTraffic(ledgers, &violations)
 	}
 	report.Violations = violations.Violations
 	return &report, nil

@@ -59,6 +59,8 @@ type defect struct {
 	editRecords func(records []referenceRecord, isSealed bool) []referenceRecord
 	// editSpan changes each returned span.
 	editSpan func(resolvedSpan)
+	// editTraffic changes the counts of each scrape.
+	editTraffic func(*referenceTraffic)
 	// editIdentity changes the settings that are applied, but not those that are reported.
 	editIdentity func(*apiIdentity)
 	// Fractions of the requests.
@@ -367,6 +369,7 @@ func (s *referenceServer) serveSettings(*http.Request) ([]any, error) {
 
 func (s *referenceServer) newHandler() http.Handler {
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics/traffic", s.serveTraffic)
 	for path, listLines := range map[string]func(*http.Request) ([]any, error){
 		"config": s.serveSettings, "stats": s.serveStatistics, "buckets": s.serveBuckets,
 		"buckets/{start}/representatives": s.serveRecords, "late": s.serveLateSpans,

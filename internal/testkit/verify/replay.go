@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
@@ -41,6 +42,7 @@ type replay struct {
 	pending    map[loadgen.TraceNumber]*pendingTrace
 	unused     []*pendingTrace
 	windows    []window
+	durations  []time.Duration
 	counts     map[countKey]*expectedCount
 	totals     Totals
 	periods    map[Range]Range           // the trace count, by the first and last bucket of a trace ID's windows
@@ -71,6 +73,9 @@ func (v *verifier) replayWorkload() outcomeTable {
 			v.ledger.ExpectedPeriods = append(v.ledger.ExpectedPeriods,
 				ExpectedPeriod{FirstMs: period.Min, LastMs: period.Max, MinCount: count.Min, MaxCount: count.Max})
 		}
+	}
+	if v.traffic != nil {
+		v.ledger.Traffic.Expected = slices.Collect(maps.Values(v.traffic.series))
 	}
 	sum := &replays[0]
 	for _, r := range replays[1:] {
@@ -204,6 +209,9 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	}
 	r.windows = result.windows
 	r.countWindows(trace, pending.flow, &result)
+	if r.traffic != nil {
+		r.countTraffic(trace, pending, &result)
+	}
 	if len(r.keepRules) > 0 {
 		r.matchTrace(trace, pending.deliveries, &result)
 	}

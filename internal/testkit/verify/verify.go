@@ -151,16 +151,7 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 			return nil, err
 		}
 	}
-	if err := v.observeLoad(ctx, loadContext, generator); err != nil {
-		return nil, err
-	}
-	if err := v.observeFinalState(ctx); err != nil {
-		return nil, err
-	}
-	if err := v.updateIdentities(ctx, config.SealTimeout); err != nil {
-		return nil, err
-	}
-	if err := v.observeKeptTraces(ctx); err != nil {
+	if err := v.observeRun(ctx, loadContext, generator); err != nil {
 		return nil, err
 	}
 	config.Logger.Info("replaying the workload")
@@ -196,11 +187,34 @@ type verifier struct {
 	keptRecords []*observedRecord
 	keptFromMs  int64
 
+	// traffic is nil unless the traffic metrics are checked.
+	traffic *trafficModel
+
 	// identities is read before the load. Its Applied is updated whenever a bucket is sealed.
 	identities identityHistory
 	// hasAllDurations is false if the cluster had format version 3, in which only roots have durations.
 	hasAllDurations bool
 	shapes          sync.Map // from shapeKey to shape
+}
+
+// observeRun runs generator, and reads everything that the checks need.
+func (v *verifier) observeRun(ctx, loadContext context.Context, generator *loadgen.Generator) error {
+	if err := v.beginTrafficCheck(ctx); err != nil {
+		return err
+	}
+	if err := v.observeLoad(ctx, loadContext, generator); err != nil {
+		return err
+	}
+	if err := v.observeFinalState(ctx); err != nil {
+		return err
+	}
+	if err := v.updateIdentities(ctx, v.config.SealTimeout); err != nil {
+		return err
+	}
+	if err := v.observeKeptTraces(ctx); err != nil {
+		return err
+	}
+	return v.observeTraffic(ctx)
 }
 
 // observeLoad runs generator and polls the API until the load ends.

@@ -23,6 +23,7 @@ const (
 	RuleIdentity   Rule = "identity" // fingerprint and complete follow from the shape
 	RuleTime       Rule = "time"     // window_start and bucket follow from the arrival times
 	RuleKeep       Rule = "keep"     // keep rules count and store exactly the matching traces
+	RuleTraffic    Rule = "traffic"  // the traffic metrics count each span and call once
 	RuleNovelty    Rule = "new"      // new, subset_of and first_seen follow from the earlier records
 )
 

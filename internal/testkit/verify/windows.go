@@ -124,9 +124,7 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 			result.lateSpans.Max += current.countSpans(current.spans)
 			result.lateErrors.Max += current.countSpans(current.errorSpans)
 		}
-		if current.isAcknowledged && !slices.ContainsFunc(windows, func(w window) bool {
-			return Range{w.opening.Min, w.opening.Max + t.window - 1}.containsValue(current.arrival.Min)
-		}) {
+		if current.isAcknowledged && !t.mayBeInWindow(current, windows) {
 			result.lateSpans.Min += current.countSpans(current.spans)
 			result.lateErrors.Min += current.countSpans(current.errorSpans)
 		}
@@ -143,6 +141,13 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 		result.windowCount.Min, result.firstOpening = 1, Range{earliest, deliveries[index].arrival.Max}
 	}
 	return result
+}
+
+// mayBeInWindow reports whether one of windows can have the acknowledged delivery d.
+func (t timing) mayBeInWindow(d delivery, windows []window) bool {
+	return slices.ContainsFunc(windows, func(w window) bool {
+		return Range{w.opening.Min, w.opening.Max + t.window - 1}.containsValue(d.arrival.Min)
+	})
 }
 
 // getMaxWindowCount returns the number of windows of one trace ID that can open in openings.

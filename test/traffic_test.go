@@ -1,0 +1,97 @@
+//go:build long
+
+package test
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"flowdedup/test/harness"
+	"flowdedup/test/simcluster"
+)
+
+// scrapeTraffic returns the response of the node at index. The client asks for gzip.
+func scrapeTraffic(t *testing.T, c *simcluster.Cluster, index int, accept string) (*http.Response, string) {
+	address := "http://" + c.Machines[index].String() + ":4380/metrics/traffic"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
+	require.NoError(t, err)
+	request.Header.Set("Accept", accept)
+	response, err := c.Client.HTTPClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response, string(body)
+}
+
+// buildPayment returns a call of 150 ms from the service web to the service pay.
+func buildPayment(traceNumber int, hasFailed bool) ptrace.Traces {
+	traces := harness.BuildTraces(buildChain(traceNumber, harness.Span{Service: "web", Name: "call"},
+		harness.Span{Service: "pay", Name: "say \"hi\\\"\n", IsError: hasFailed})...)
+	for _, resource := range traces.ResourceSpans().All() {
+		for _, span := range resource.ScopeSpans().At(0).Spans().All() {
+			span.SetKind(ptrace.SpanKindServer)
+			if span.ParentSpanID().IsEmpty() {
+				span.SetKind(ptrace.SpanKindClient)
+			}
+			span.SetStartTimestamp(1e18)
+			span.SetEndTimestamp(1e18 + 150e6)
+		}
+	}
+	return traces
+}
+
+func TestTrafficMetricsAreExactOnEveryNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		for _, number := range []int{1, 2, 2} {
+			postTraces(t, c, buildPayment(number, false))
+		}
+		postTraces(t, c, buildPayment(3, true))
+		time.Sleep(4 * time.Second)
+		storeTraces(t, c, buildPayment(1, false))
+		const pay = `{service="pay",span_name="say \"hi\\\"\n",span_kind="SPAN_KIND_SERVER",status_code="STATUS_CODE_`
+		requireSamples := func(index int) {
+			response, text := scrapeTraffic(t, c, index, "")
+			require.True(t, response.Uncompressed, "expected gzip")
+			require.Subset(t, strings.Split(text, "\n"), []string{
+				`traces_spanmetrics_calls_total` + pay + `UNSET"} 2`,
+				`traces_spanmetrics_calls_total` + pay + `ERROR"} 1`,
+				`traces_spanmetrics_calls_total` + pay + `UNSET",late="true"} 1`,
+				`traces_spanmetrics_latency_bucket` + pay + `UNSET",le="0.128"} 0`,
+				`traces_spanmetrics_latency_bucket` + pay + `UNSET",le="0.256"} 2`,
+				`traces_service_graph_request_total{client="web",server="pay"} 3`,
+				`traces_service_graph_request_failed_total{client="web",server="pay"} 1`,
+				`traces_service_graph_request_server_seconds_bucket{client="web",server="pay",le="0.2"} 3`,
+				`traces_service_graph_request_server_seconds_bucket{client="web",server="pay",le="+Inf"} 3`,
+			})
+		}
+		for index := range 3 {
+			c.StopNode(index)
+			time.Sleep(10 * time.Second)
+			requireSamples((index + 1) % 3)
+			c.RestartNode(index)
+			c.WaitUntilReady()
+		}
+
+		_, text := scrapeTraffic(t, c, 0, "application/openmetrics-text;version=1.0.0,text/plain;version=0.0.4;q=0.5")
+		require.True(t, strings.HasSuffix(text, "\n# EOF\n"))
+		exemplars := regexp.MustCompile(`le="0\.2(?:56)?"} \d # {traceID="(\w+)"} 0\.15 `).FindAllStringSubmatch(text, -1)
+		require.Len(t, exemplars, 4, text)
+		for _, exemplar := range exemplars {
+			statusCode, body := requestPath(t, c, "/api/v1/traces/"+exemplar[1])
+			require.Equal(t, http.StatusOK, statusCode, body)
+		}
+
+		c.StopNode(1)
+		c.StopNode(2)
+		response, _ := scrapeTraffic(t, c, 0, "")
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	})
+}
