@@ -90,6 +90,23 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [subset-rule.md](subset-rule.md) | New flows by the subset rule |
 | [uneven-delay-of-a-test-proxy.md](uneven-delay-of-a-test-proxy.md) | A test's proxy delayed responses unevenly |
 | [where-the-time-goes.md](where-the-time-goes.md) | Where the time goes at 20 million spans a second |
+| [agent-balancing.md](agent-balancing.md) | Dividing agents over the nodes |
+| [agent-cost.md](agent-cost.md) | The cost of an agent's calls |
+| [compact-traces.md](compact-traces.md) | Stored traces keep their templates |
+| [growth.md](growth.md) | Growing a cluster of three nodes |
+| [keep-rules.md](keep-rules.md) | Pins and keep rules |
+| [links-at-the-target.md](links-at-the-target.md) | Links at 20 million spans a second |
+| [log-path-cost.md](log-path-cost.md) | The cost between an accepted request and the assembler |
+| [metadata-referrals.md](metadata-referrals.md) | Spreading large metadata changes through the members |
+| [reads-on-the-shards.md](reads-on-the-shards.md) | The shards filter, rank and compare |
+| [request-loop.md](request-loop.md) | Requests in loops |
+| [search.md](search.md) | Search behind a hash index of each 1,024 stored traces |
+| [shared-templates.md](shared-templates.md) | Shared templates and packed records |
+| [spool-replay.md](spool-replay.md) | Replaying spools in step |
+| [summaries.md](summaries.md) | The summary of format version 6 |
+| [target-profile.md](target-profile.md) | The target profile, and dividing its verification |
+| [traffic-counts.md](traffic-counts.md) | Counting traffic exactly |
+| [zone-loss.md](zone-loss.md) | Losing one of three zones |
 | [checks/agent.md](checks/agent.md) | Independent check of the agent |
 | [checks/histories.md](checks/histories.md) | Recorded histories of the five promises |
 | [checks/replaced-tests.md](checks/replaced-tests.md) | Check of the tests that format 6 replaced |

@@ -226,3 +226,7 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [scan-reserve-after-a-burst.md](scan-reserve-after-a-burst.md) | After a burst, a node stayed at three cores |
 | [slow-raft-store.md](slow-raft-store.md) | A node with a slow Raft store kept its shards |
 | [unnamed-omitted-services.md](unnamed-omitted-services.md) | One large trace made every later flow a subset |
+| [divergence-by-heartbeat.md](divergence-by-heartbeat.md) | A node with diverged records was told to empty its directory |
+| [labels-of-truncated-flows.md](labels-of-truncated-flows.md) | A truncated flow with a new label was a subset |
+| [missing-checksum-of-a-file.md](missing-checksum-of-a-file.md) | A flipped bit could remove a file's checksum together with a field |
+| [replicas-of-another-history.md](replicas-of-another-history.md) | Shards mixed the replicas of two histories |
