@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -117,10 +116,9 @@ func (s *server) isHealthySince(moment time.Time) bool {
 func (s *server) hasSyncedCopy(body []byte, spans requestContent) bool {
 	synced := s.CloneSyncedFiles()
 	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
-		if strings.HasSuffix(file.Path, ".spare") {
-			return false
-		}
 		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-		return bytes.Contains(content, body) || spans.isInColumns(content, slices.Contains(s.damagedPaths, file.Path))
+		isDamaged := slices.Contains(s.damagedPaths, file.Path)
+		log := cutLog(file.Path, content, isDamaged)
+		return bytes.Contains(log, body) || spans.isInColumns(log, isDamaged)
 	})
 }

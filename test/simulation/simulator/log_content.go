@@ -6,12 +6,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"path"
 	"slices"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 	"flowdedup/internal/testkit/loadgen"
 )
 
@@ -68,6 +70,31 @@ func newRequestContent(body []byte) (content requestContent) {
 	return content
 }
 
+// cutLog returns the blocks that a node would read from the file at filePath, which is nothing unless that is a log.
+// The earlier content of a reused file follows them. If isDamaged, any block may be invalid, so it returns all content.
+func cutLog(filePath string, content []byte, isDamaged bool) []byte {
+	var key epochlog.Key
+	if _, err := fmt.Sscanf(path.Base(filePath), "%d-%d.log", &key.Stream, &key.Epoch); err != nil {
+		return nil
+	}
+	if isDamaged {
+		return content
+	}
+	var size int64
+	for size+blockAlignment <= int64(len(content)) {
+		block := cutBlock(content[size:])
+		if block.Verify(key, size) != nil {
+			break
+		}
+		size += block.GetPaddedSize()
+	}
+	return content[:min(size, int64(len(content)))]
+}
+
+func cutBlock(log []byte) epochlog.Block {
+	return log[:min(int(binary.LittleEndian.Uint32(log[4:])), len(log))]
+}
+
 // isInColumns reports whether one record of log, with the definitions in that log, has every span unchanged. If the
 // log is damaged, an earlier block may have lost a definition, so a record with the spans' trace IDs counts too.
 func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
@@ -76,7 +103,7 @@ func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
 		id         columns.EntryID
 	}
 	entries := map[entryKey][]byte{}
-	// The log's own definitions precede, and so replace, those that remain of a reused file's earlier content.
+	// The log's own definitions precede, and so replace, a reused file's earlier ones, which a damaged log includes.
 	for _, payload := range slices.Backward(listPayloads(log, otlp.Definitions)) {
 		listing, _, _ := columns.CutListing(payload)
 		decoded, _ := columns.DecodeDefinitions(payload) // A damaged record defines nothing.
@@ -111,7 +138,7 @@ func listTraceIDs(record []byte) (ids []model.TraceID) {
 // listPayloads tries a block at every aligned offset, so that a damaged size hides no later block.
 func listPayloads(log []byte, compression otlp.Compression) (payloads [][]byte) {
 	for ; len(log) >= blockAlignment; log = log[blockAlignment:] {
-		block := log[:min(int(binary.LittleEndian.Uint32(log[4:])), len(log))]
+		block := cutBlock(log)
 		for start := blockHeaderSize; start+recordHeaderSize <= len(block); {
 			end := start + recordHeaderSize + int(binary.LittleEndian.Uint32(block[start+4:]))
 			if end <= len(block) && otlp.Compression(block[start+recordHeaderSize-1]) == compression {
