@@ -164,9 +164,9 @@ func TestGeneratedRequestsSurviveEncodingInEveryFieldOrder(t *testing.T) {
 }
 
 func TestVaryingAndDamagedRequestsSurviveEncoding(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(16) {
 		rules := NewVariationRules()
-		rules.IsVersion5 = seed%3 == 0
+		rules.IsVersion5 = seed >= 12
 		log, variations := newColumnLog(rules), SpanVariations{Rand: rand.New(rand.NewPCG(seed, 1))}
 		for range 60 {
 			request := variations.DrawRequest()
@@ -303,7 +303,7 @@ func TestDictionaryStaysWithinItsMemoryBudget(t *testing.T) {
 	log := newColumnLog(newRules())
 	log.dictionary = dictionaries.GetDictionary(log.rules)
 	// Frequent names leave a quarter for new shapes.
-	log.encodeRequest(t, encodeNames(0, 2000, 6))
+	log.checkRequest(t, encodeNames(0, 2000, 6))
 	require.InDelta(t, 3<<18, dictionaries.GetSize(), 1000)
 	log.checkRequest(t, encodeNames(0, 2000, 1))
 	for key := range 1000 {

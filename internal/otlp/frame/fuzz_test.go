@@ -305,11 +305,15 @@ func TestCraftedValuesThatAMatcherNeverReturnsAreDeclined(t *testing.T) {
 		frame = agent.encodeFrame(t, otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, otlptest.EncodeFixed64(7, 1),
 			otlptest.EncodeFixed64(8, 2), otlptest.EncodeAttribute(9, "key", otlptest.EncodeField(1, make([]byte, size))))))
 	}
-	isSummarized := func(edit func(*frameParts)) bool {
+	sendEditedFrame := func(edit func(*frameParts)) (*receivedFrame, error) {
 		parts := splitMessage(t, BuildCompleteMessage(frame))
 		binary.LittleEndian.PutUint32(parts.header[requestSizeOffset:], 1<<16)
 		edit(&parts)
-		received, _ := agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
+		return agent.node.receiveFrame(t, parts.joinFrame(), agent.quota)
+	}
+	isSummarized := func(edit func(*frameParts)) bool {
+		received, err := sendEditedFrame(edit)
+		require.NoError(t, err)
 		return received.payload.Data != nil
 	}
 	// The attribute has 9 bytes beside a text of under 126 bytes, and 11 beside a longer one.
@@ -320,9 +324,10 @@ func TestCraftedValuesThatAMatcherNeverReturnsAreDeclined(t *testing.T) {
 			}), textSize)
 		}
 	}
-	require.False(t, isSummarized(func(p *frameParts) {
+	_, err := sendEditedFrame(func(p *frameParts) {
 		p.entrySizes[1], p.columns[literalColumn] = 1, append([]byte{1, 'x'}, p.columns[literalColumn]...)
-	}), "the resource's entry has no slot")
+	})
+	require.ErrorContains(t, err, "malformed frame", "the resource's entry has no slot")
 	setParentID := func(p *frameParts) { p.columns[spanIDColumn][15] = 1 }
 	require.False(t, isSummarized(setParentID), "the template has no parent ID")
 }

@@ -116,3 +116,32 @@ func TestEventConnClosesIfItsPeerDoesNotRead(t *testing.T) {
 		require.ErrorIs(t, conn.ServeInput(inputFunction(func([]byte) error { return nil })), net.ErrClosed)
 	})
 }
+
+func TestLargeReadOfAnEventConnIsABacklog(t *testing.T) {
+	batcher := NewReadBatcher()
+	t.Cleanup(batcher.poller.close)
+	client, server := openPipe(t, batcher)
+	inputs := make(chan struct{})
+	go func() {
+		_ = NewEventConn(server, time.Minute).ServeInput(inputFunction(func(data []byte) error {
+			for range 2 * len(data) { // The test changes the socket between the two sends.
+				inputs <- struct{}{}
+			}
+			return nil
+		}))
+	}()
+	socket := &server.(*polledConn).socket
+	for _, isBacklog := range []bool{false, true} {
+		_, err := client.Write([]byte{0})
+		require.NoError(t, err)
+		<-inputs
+		if isBacklog {
+			socket.mutex.Lock()
+			socket.taskReadSize = backlogSize - 1
+			socket.mutex.Unlock()
+		}
+		<-inputs
+		require.Eventually(t, func() bool { return batcher.taskCount.Load() == 0 }, time.Minute, time.Millisecond)
+		require.Equal(t, isBacklog, batcher.hasBacklog.Load())
+	}
+}
