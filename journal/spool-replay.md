@@ -21,7 +21,8 @@ These runs are in virtual time, with a stop of 3 minutes and spans that wait up 
 | 6 agents | 98.8% | 99.5% |
 | 6 agents; 250 ms of delay on the busiest | 98.6% | 37% |
 | 200 agents | 99.0% | Not run |
-| 200 agents; the same delay | **6%** | 4% |
+| 200 agents; the same delay; 8 files of a service at a time | **6%** | 4% |
+| The same with 128 | 98.9% | Not run |
 
-In the last row that host had to replay 55 files a second. It sends 8 of a service at a time, which gave about 30, so it fell behind the schedule.
-At a latency of 50 ms, the limit is a service that sent 320 requests a second on one host.
+That host had to replay 55 files a second. Eight at a time gave about 30, so it fell behind the schedule. The replay's 16 MiB now bound it in practice:
+at 250 ms, it keeps up with a service that sent 1,000 small requests a second on one host.

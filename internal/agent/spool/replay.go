@@ -15,8 +15,8 @@ import (
 
 const (
 	// maxReplayCount bounds the concurrent replays, and maxServiceReplayCount those of one service.
-	maxReplayCount        = 16
-	maxServiceReplayCount = 8
+	maxReplayCount        = 256
+	maxServiceReplayCount = maxReplayCount / 2
 	// maxReplayBytes bounds their uncompressed requests. A larger request is replayed alone.
 	maxReplayBytes = 16 << 20
 )
