@@ -25,9 +25,8 @@ The table has µs a request, from pprof on a **busy** machine. The floors are es
 - **Other workers scan.** Reading never waits for a scan, so a backlog is always visible to admission. That replaces the rule for
   which requests were scanned on their connection's goroutine.
 - **One goroutine answers a commit.** Writes never block: what a socket does not take goes to a bounded queue below TLS.
-- **HPACK has its own decoder.** Caching header blocks cannot work, because grpc-go adds each `grpc-timeout` to the table, which
-  renumbers all entries. The table holds fields that are already classified and parsed. A connection also keeps its last
-  authorization, until the rights, the authorities or the token change, or the certificate expires.
+- **A connection keeps its last authorization**, until the rights, the authorities or the token change, or the certificate expires.
+  Caching header blocks cannot work, because grpc-go adds each `grpc-timeout` to the HPACK table, which renumbers all entries.
 - **OTLP/HTTP uses the same loop.** net/http parses a head only if it differs from the previous one in more than its length.
 - **Service limits** collect a request's runs outside their lock and prefetch its labels. A report visits only the services that
   have sent spans. Before, with 20,000 services on a busy machine, reports took 1.4% of the CPU time and requests 2%.
@@ -71,6 +70,24 @@ these changes alone, the zstd load went from 194 to 200. Two HTTP pairs at 70,00
 **The 12 million spans/s of one node are not shown.** Those runs were uncompressed and without TLS. The node used about six cores, and
 I did not find out whether it or the client was the limit. Its first second after idling had a third of the later rate.
 On the dedicated machine, `088760fc` reached 8 million, and the present workers were not measured there.
+
+## Own code against libraries
+
+Own protocol code stays only if it saves about 10% of a node's CPU time on some load. `6c06436d` ran against the same commit with
+`x/net/http2/hpack` and with [net/http](experiments/net-http-server.patch), in three alternating, verified runs on the dedicated machine.
+The loads ran side by side, with gzip and TLS. Cells are thousands of spans per CPU-second.
+
+| Load, spans a request | Own | Library | Result |
+|---|---|---|---|
+| gRPC, 32 | (192), 261, 290 | 265, 261, 257 | At most 11%, in a run in which all loads were faster |
+| gRPC, 512 | (286), 437, 492 | 446, 445, 427 | This is the control: headers are a sixteenth as frequent. |
+| The ratio of those rows | (0.67), 0.598, 0.589 | 0.595, 0.585, 0.603 | No gain. **The own HPACK decoder is removed.** |
+| HTTP, 32 | (none), 210, 231 | 160, 148, 153 | 24 to 36% less CPU time. **The own HTTP/1.1 server stays.** |
+| HTTP, 512 | (309), 426, 455 | 421, 406, 417 | Within the noise |
+
+In the run in parentheses, the machine waited for its host's CPUs, and the HTTP generator ran out of descriptors. The HPACK decoder's
+table held fields that were already classified. The figures of the other sections include it. net/http's reads are not tasks of a read batch,
+and its p50 was 83 ms instead of 38, so an adapter that is tuned for it might be somewhat cheaper.
 
 ## What failed
 

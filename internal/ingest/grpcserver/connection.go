@@ -83,7 +83,6 @@ func serveConnection(ctx context.Context, socket net.Conn, config *Config, statu
 	c := &connection{
 		config: config, statuses: statuses, connectedAt: time.Now(), remoteAddress: socket.RemoteAddr().String(),
 		sendWindow: defaultWindowSize, initialStreamWindow: defaultWindowSize,
-		fields: fieldDecoder{maxTableSize: headerTableSize},
 	}
 	var err error
 	c.tls, err = host.RunHandshake(ctx, socket, config.HandshakeTimeout)

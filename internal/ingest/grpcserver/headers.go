@@ -61,8 +61,8 @@ func getHeaderFragment(flags http2.Flags, payload []byte) (fragment []byte, isVa
 }
 
 func (c *connection) handleHeaders(streamID uint32, block headerBlock) error {
-	var fields requestFields
-	if err := c.fields.decodeBlock(block.data, &fields); err != nil {
+	fields, err := c.fields.decodeBlock(block.data)
+	if err != nil {
 		return err
 	}
 	if streamID <= c.lastStreamID {
@@ -113,8 +113,8 @@ func (c *connection) startCall(request *request, fields *requestFields) (Call, e
 		return nil, status.Error(codes.InvalidArgument, "the request has no message")
 	}
 	return c.handler.StartCall(Header{
-		Method: fields.values[pathField], Encoding: fields.values[encodingField], Timeout: fields.timeout,
-		Authorization: fields.values[authorizationField], ArrivalDeadline: fields.values[deadlineField],
+		Method: fields.path, Encoding: fields.encoding, Timeout: fields.timeout,
+		Authorization: fields.authorization, ArrivalDeadline: fields.deadline,
 		HasOnLimit: fields.hasOnLimit, RemoteAddress: c.remoteAddress, TLS: c.tls, Grant: &c.grant, Caller: request,
 	})
 }
