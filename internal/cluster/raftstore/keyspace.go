@@ -40,8 +40,8 @@ func NewReader(source pebble.Reader, prefix []byte, gate *priority.Gate) *Reader
 // SetContext makes the methods that read many keys fail once ctx has ended.
 func (r *Reader) SetContext(ctx context.Context) { r.ctx = ctx }
 
-// beginStep precedes each seek or step of an iterator.
-func (r *Reader) beginStep() error {
+// BeginStep precedes each seek or step of an iterator, and each step of long work on what has been read.
+func (r *Reader) BeginStep() error {
 	r.gate.YieldToRequests()
 	if r.ctx == nil {
 		return nil
@@ -95,7 +95,7 @@ func (r *Reader) seekValues(keys [][]byte, order []int, visit func(index int, va
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for _, index := range order {
-		if err := r.beginStep(); err != nil {
+		if err := r.BeginStep(); err != nil {
 			return err
 		}
 		if iterator.SeekPrefixGE(slices.Concat(r.prefix, keys[index])) {
@@ -130,7 +130,7 @@ func (r *Reader) VisitPrefixes(prefixes [][]byte, visit func(index int, key, val
 			prefix := prefixes[index]
 			isRepeated := position > 0 && bytes.Equal(prefix, prefixes[order[position-1]])
 			if isRepeated || isValid && bytes.Compare(i.Key()[len(r.prefix):], prefix) < 0 {
-				if err := cmp.Or(i.Error(), r.beginStep()); err != nil {
+				if err := cmp.Or(i.Error(), r.BeginStep()); err != nil {
 					return err
 				}
 				isValid = i.SeekGE(slices.Concat(r.prefix, prefix))
@@ -166,7 +166,7 @@ func (r *Reader) UseSeeker(
 ) error {
 	return r.useIterator(lower, upper, func(i *pebble.Iterator) error {
 		return use(func(target []byte) (key, value []byte, err error) {
-			if err := r.beginStep(); err != nil || !i.SeekGE(slices.Concat(r.prefix, target)) {
+			if err := r.BeginStep(); err != nil || !i.SeekGE(slices.Concat(r.prefix, target)) {
 				return nil, nil, cmp.Or(err, i.Error())
 			}
 			value, err = i.ValueAndErr()
@@ -205,7 +205,7 @@ func (r *Reader) visitRange(
 ) error {
 	return r.useIterator(lower, upper, func(iterator *pebble.Iterator) error {
 		for isValid := start(iterator); isValid; isValid = advance(iterator) {
-			if err := r.beginStep(); err != nil {
+			if err := r.BeginStep(); err != nil {
 				return err
 			}
 			value, err := iterator.ValueAndErr()

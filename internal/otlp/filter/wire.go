@@ -84,6 +84,14 @@ func decodeVarint(data []byte) uint64 {
 
 // splitAttribute returns the key and the AnyValue of a KeyValue. It allocates only if the value occurs several times.
 func splitAttribute(attribute []byte) (key, anyValue []byte) {
+	// Encoders write one key and then one value, whose lengths usually have one byte.
+	if len(attribute) >= 2 && attribute[0] == tagKey && attribute[1] < 0x80 {
+		end := 2 + int(attribute[1])
+		if size := len(attribute) - end - 2; size >= 0 && size < 0x80 &&
+			attribute[end] == tagValue && int(attribute[end+1]) == size {
+			return attribute[2:end], attribute[end+2:]
+		}
+	}
 	for fields := (reader{rest: attribute}); fields.readField(); {
 		switch {
 		case fields.tag == tagKey:

@@ -66,20 +66,13 @@ func (r *packRead) addEntries(location Location, encoded *decoder) (id model.Tra
 	return id, fragments
 }
 
-// compactRead is a compact trace that has the given index among the results of a read.
-type compactRead struct {
-	index     int
-	id        model.TraceID
-	fragments []compact.Fragment
-}
-
-// expandTraces sets the results of traces, whose entries have been read.
-func (s *Snapshot) expandTraces(traces []compactRead, results [][]byte) {
-	var expander otlp.Expander
-	for index := 0; index < len(traces) && s.err == nil; index++ {
-		trace := &traces[index]
-		data, err := expander.ExpandFragments(nil, &trace.id, trace.fragments)
-		results[trace.index] = data
-		s.recordError(err)
+// expandTrace returns the spans of a compact trace, or nil after an error. It overwrites buffer.
+func (s *Snapshot) expandTrace(expander *otlp.Expander, buffer []byte, trace *storedData) []byte {
+	s.recordError(s.reader.BeginStep())
+	if s.err != nil {
+		return nil
 	}
+	data, err := expander.ExpandFragments(buffer, &trace.id, trace.fragments)
+	s.recordError(err)
+	return data
 }

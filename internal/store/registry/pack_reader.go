@@ -6,6 +6,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/platform/model"
 )
 
@@ -92,26 +94,43 @@ func (s *Snapshot) readPart(location Location, start int) (part []byte, totalSiz
 
 // readData returns up to maxSize bytes of the data of each of locations, from start on. A compact trace is whole.
 func (s *Snapshot) readData(locations []Location, start, maxSize int) [][]byte {
+	var expander otlp.Expander
+	results := make([][]byte, len(locations))
+	for index, stored := range s.readStoredData(locations, start, maxSize) {
+		results[index] = stored.data
+		if stored.fragments != nil {
+			results[index] = s.expandTrace(&expander, nil, &stored)
+		}
+	}
+	return results
+}
+
+// storedData is the content of a Location: data, or the ID and the fragments of a compact trace.
+type storedData struct {
+	data      []byte
+	id        model.TraceID
+	fragments []compact.Fragment
+}
+
+// readStoredData is readData without expanding compact traces.
+func (s *Snapshot) readStoredData(locations []Location, start, maxSize int) []storedData {
 	var referenceRead, dataRead packRead
-	var compactTraces []compactRead
-	references, results := make([]decoder, len(locations)), make([][]byte, len(locations))
+	references, results := make([]decoder, len(locations)), make([]storedData, len(locations))
 	for index, location := range locations {
 		references[index].data = make([]byte, location.referencesSize)
 		referenceRead.addRange(location.pack, location.getReferencesOffset(), references[index].data)
 	}
 	s.copyRanges(referenceRead)
 	for index, location := range locations {
-		if location.isCompact {
-			id, fragments := dataRead.addEntries(location, &references[index])
-			compactTraces = append(compactTraces, compactRead{index, id, fragments})
+		if result := &results[index]; location.isCompact {
+			result.id, result.fragments = dataRead.addEntries(location, &references[index])
 		} else {
-			results[index] = make([]byte, max(min(location.size-start, maxSize), 0))
-			dataRead.addData(location, &references[index], start, results[index])
+			result.data = make([]byte, max(min(location.size-start, maxSize), 0))
+			dataRead.addData(location, &references[index], start, result.data)
 		}
 		s.recordError(references[index].err)
 	}
 	s.copyRanges(dataRead)
-	s.expandTraces(compactTraces, results)
 	return results
 }
 

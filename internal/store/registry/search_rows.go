@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 
 	"flowdedup/internal/otlp"
@@ -125,7 +126,7 @@ func (s *Snapshot) ListAddedTraces(first, end uint64) []model.TraceKey {
 	return traces
 }
 
-// VisitTraces passes those of traces that a retained group has to visit, in order.
+// VisitTraces passes those of traces that a retained group has to visit, in order. A trace is valid during the call.
 func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, trace otlp.StoredTrace) error) {
 	var indexes []int
 	var locations []Location
@@ -134,15 +135,23 @@ func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, tr
 			indexes, locations = append(indexes, index), append(locations, location)
 		}
 	}
+	var expander otlp.Expander
+	var expanded []byte
 	for len(locations) > 0 && s.err == nil {
 		var parts []Location
 		for size := 0; len(parts) < len(locations) && size < maxPageSize; size += locations[len(parts)-1].size {
 			parts = append(parts, locations[len(parts)].getInlinePart())
 		}
-		for position, data := range s.readDataList(parts) {
-			trace := otlp.StoredTrace{Data: data}
-			if len(data) == 0 {
+		for position, stored := range s.readStoredData(parts, 0, math.MaxInt) {
+			trace := otlp.StoredTrace{Data: stored.data}
+			switch {
+			case stored.fragments != nil:
+				expanded = s.expandTrace(&expander, expanded, &stored)
+				trace.Data = expanded
+			case len(stored.data) == 0:
 				trace = s.openTrace(locations[position])
+			default:
+				s.recordError(s.reader.BeginStep())
 			}
 			if s.err == nil {
 				s.recordError(visit(indexes[position], trace))
