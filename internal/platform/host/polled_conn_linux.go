@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"os"
 
@@ -24,17 +25,44 @@ type polledConn struct {
 	handler InputHandler
 	// ciphertext is what Read returns to the TLS connection above this one.
 	ciphertext []byte
+	records    recordTracker
 	result     chan error
+}
+
+// recordTracker follows the boundaries of TLS records. A wrong one only changes the size of reads.
+type recordTracker struct {
+	// header is the content type (1), the version (2) and the size of the body (2).
+	header [5]byte
+	// offset is the number of consumed bytes of the current record.
+	offset int
+}
+
+// consumeRecord returns the number of bytes of data that belong to the current record, and moves past them.
+func (t *recordTracker) consumeRecord(data []byte) int {
+	if t.offset < len(t.header) {
+		copy(t.header[t.offset:], data)
+	}
+	// With an incomplete header, size is wrong but exceeds the end of data.
+	size := len(t.header) + int(binary.BigEndian.Uint16(t.header[3:]))
+	count := min(len(data), size-t.offset)
+	t.offset = (t.offset + count) % size
+	return count
 }
 
 func (c *polledConn) Read(buffer []byte) (int, error) {
 	if c.handler == nil {
-		return c.tcpConn.Read(buffer)
+		count, err := c.tcpConn.Read(buffer)
+		for data := buffer[:count]; len(data) > 0; {
+			data = data[c.records.consumeRecord(data):]
+		}
+		return count, err
 	}
 	if len(c.ciphertext) == 0 {
 		return 0, os.ErrDeadlineExceeded // crypto/tls resumes a record after a timeout.
 	}
-	count := copy(buffer, c.ciphertext)
+	// If a read went past the end of a record, the buffer that crypto/tls keeps would grow from 18 to 56 KiB.
+	count := c.records.consumeRecord(c.ciphertext[:min(len(buffer), len(c.ciphertext))])
+	copy(buffer, c.ciphertext[:count])
 	c.ciphertext = c.ciphertext[count:]
 	return count, nil
 }
