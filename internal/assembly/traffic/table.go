@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 )
 
@@ -61,14 +62,15 @@ type nameRange struct{ start, end uint32 }
 type reference struct {
 	index uint32
 	shard uint8
+	// isNamed is true in a used slot, unless that has an operation whose names have not been read. As a field of slot,
+	// it would increase that from 16 to 24 bytes.
+	isNamed bool
 }
 
 // slot is empty if hash is zero.
 type slot struct {
 	hash uint64
 	reference
-	// isNamed is true in a used slot, unless that has an operation whose names have not been read.
-	isNamed bool
 }
 
 // service is a service of a Table.
@@ -177,7 +179,7 @@ func (t *Table) findOrAddSeries(id seriesID) *slot {
 func (t *Table) addEntry(id seriesID, shard uint8) *slot {
 	if t.seriesCount++; 2*t.seriesCount > len(t.slots) {
 		previous := t.slots
-		t.slots = make([]slot, 2*len(previous))
+		t.slots = bufferpool.AllocateTable[slot](2 * len(previous))
 		for _, moved := range previous {
 			if moved.hash != 0 {
 				*t.findSlot(moved.hash) = moved

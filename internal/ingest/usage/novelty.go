@@ -1,6 +1,10 @@
 package usage
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"flowdedup/internal/platform/bufferpool"
+)
 
 const (
 	// The largest noveltyTable has 2^20 entries in 4 MiB.
@@ -24,7 +28,7 @@ type noveltyTable struct {
 // newNoveltyTable returns a table of at most maxSize bytes.
 func newNoveltyTable(maxSize int64) *noveltyTable {
 	setCount := 1 << (bits.Len64(uint64(maxSize/(4*noveltyWayCount))|1) - 1)
-	return &noveltyTable{sets: make([][noveltyWayCount]uint32, min(setCount, maxNoveltySetCount))}
+	return &noveltyTable{sets: bufferpool.AllocateTable[[noveltyWayCount]uint32](min(setCount, maxNoveltySetCount))}
 }
 
 // novelty classifies an occurrence of a key.

@@ -5,11 +5,15 @@ import "unsafe"
 // HugePageSize is the size of a transparent huge page.
 const HugePageSize = 2 << 20
 
-func allocateBuffer(capacity int) []byte {
-	if capacity < HugePageSize {
-		return make([]byte, capacity)
+// AllocateTable is make for a slice that is accessed at random. It uses AllocateHugePages if the elements fill whole
+// huge pages.
+func AllocateTable[Element any](length int) []Element {
+	elementSize := int(unsafe.Sizeof(*new(Element)))
+	size := length * elementSize
+	if size == 0 || size%HugePageSize != 0 || HugePageSize%elementSize != 0 {
+		return make([]Element, length)
 	}
-	return AllocateHugePages[byte](capacity)
+	return AllocateHugePages[Element](size)
 }
 
 // AllocateHugePages returns the zero elements that fit in size bytes, a multiple of HugePageSize. They are backed by

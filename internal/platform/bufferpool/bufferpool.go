@@ -49,7 +49,7 @@ func Get(length int) []byte {
 	if buffer := freeLists[class].popBuffer(); buffer != nil {
 		return buffer[:length]
 	}
-	return allocateBuffer(1 << class)[:length]
+	return AllocateTable[byte](1 << class)[:length]
 }
 
 // Resize returns buffer with the given length. Added bytes have arbitrary content. If the capacity
