@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/host"
@@ -19,6 +21,9 @@ const (
 	// maxReportEntries is the number of claims and late counts at which a report takes no more partitions.
 	maxReportEntries = 64 << 10
 	reportTimeout    = 30 * time.Second
+	// coresPerReportBuild limits the reports that are built at once. All shards' reports are due together, and in turns
+	// they would each need buffers of their own, and evict each other from the processor's cache.
+	coresPerReportBuild = 4
 )
 
 // errCursorRegressed means that a shard lost applied reports, as it can when replicas are declared lost.
@@ -28,6 +33,8 @@ var errCursorRegressed = errors.New("a shard needs reports that it had acknowled
 type reporter struct {
 	*Service
 	shard model.Shard
+	// buildSlots is shared by the reporters of all shards.
+	buildSlots *semaphore.Weighted
 	// traffic is that of the last report.
 	traffic traffic.Combiner
 }
@@ -81,8 +88,12 @@ func (r *reporter) planReport() reportPlan {
 
 // sendReport submits the report for plan and records the cursors in the reply.
 func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
+	if err := r.buildSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	// Building has no timeout, which would discard its progress. Its reads retry by themselves.
 	report, err := r.buildReport(ctx, plan)
+	r.buildSlots.Release(1)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/assembly/checkpoint"
 	"flowdedup/internal/assembly/traffic"
@@ -119,9 +120,10 @@ func New(config Config) (*Service, error) {
 // written stay in memory, and a partition whose records cannot be read is restarted.
 func (s *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
+	buildSlots := semaphore.NewWeighted(int64(max(s.config.Gate.GetCoreCount()/coresPerReportBuild, 1)))
 	tasks.Go(func() { s.checkpoints.Run(ctx) })
 	for shard := range s.settings.ShardCount {
-		tasks.Go(func() { (&reporter{Service: s, shard: model.Shard(shard)}).run(ctx) })
+		tasks.Go(func() { (&reporter{Service: s, shard: model.Shard(shard), buildSlots: buildSlots}).run(ctx) })
 	}
 	(&scheduler{Service: s}).run(ctx)
 	tasks.Wait()
