@@ -96,6 +96,10 @@ func visitAttributeList(message []byte, tag uint64, visit func(term uint64)) {
 func visitAttributeTerms(attribute []byte, visit func(term uint64)) {
 	key, anyValue := splitAttribute(attribute)
 	keyHash := xxh3.Hash(key)
+	if size := len(anyValue) - 2; size >= 0 && size < 0x80 && anyValue[0] == tagStringValue && int(anyValue[1]) == size {
+		visit(hashTerm(keyHash, &value{valueType: stringType, text: anyValue[2:]}))
+		return
+	}
 	scalar, arrayFields := decodeAnyValue(anyValue)
 	if scalar.valueType != otherType {
 		visit(hashTerm(keyHash, &scalar))

@@ -139,7 +139,7 @@ func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, tr
 	var expanded []byte
 	for len(locations) > 0 && s.err == nil {
 		var parts []Location
-		for size := 0; len(parts) < len(locations) && size < maxPageSize; size += locations[len(parts)-1].size {
+		for size := 0; len(parts) < len(locations) && size < maxPageSize; size += locations[len(parts)-1].estimateReadSize() {
 			parts = append(parts, locations[len(parts)].getInlinePart())
 		}
 		for position, stored := range s.readStoredData(parts, 0, math.MaxInt) {
@@ -159,4 +159,13 @@ func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, tr
 		}
 		indexes, locations = indexes[len(parts):], locations[len(parts):]
 	}
+}
+
+// estimateReadSize returns the memory that readStoredData takes for l. Compact traces share their entries, which each
+// read decompresses again. If they share none, the estimate is up to eight times too low.
+func (l Location) estimateReadSize() int {
+	if l.isCompact {
+		return l.referencesSize + l.size/8
+	}
+	return l.size
 }
