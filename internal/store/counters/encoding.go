@@ -121,6 +121,17 @@ func (t *table) isPermanent(b *binding) bool {
 	return series.Service == model.OtherServices && b == t.getOwnBinding(b.series)
 }
 
+// findOldestName returns the oldest time of names among the bindings that can expire.
+func (t *table) findOldestName() model.Time {
+	oldest := model.Time(math.MaxInt64)
+	for index := range t.bindings {
+		if source := &t.bindings[index]; source.namedAt < oldest && !t.isPermanent(source) {
+			oldest = source.namedAt
+		}
+	}
+	return oldest
+}
+
 // encodeCheckpoint returns the rows of a table without the bindings that were last named before the time oldest.
 func (t *table) encodeCheckpoint(oldest model.Time) (rows [][]byte) {
 	const maxRowSize = 256 << 10

@@ -99,9 +99,17 @@ func (s *Store) CompactRows(rows Rows, reported model.Time) error {
 		return nil
 	}
 	rows.DeleteRows(s.rowCount)
-	compacted := newContents()
-	for _, row := range s.encodeCheckpoint(oldest) {
+	checkpoint := s.encodeCheckpoint(oldest)
+	for _, row := range checkpoint {
 		rows.AppendRow(nil, row)
+	}
+	// A checkpoint that omits nothing decodes to a table that behaves like the present one.
+	if oldestName := s.findOldestName(); oldestName >= oldest {
+		s.replaceContents(contents{table: s.table, rowCount: len(checkpoint), oldest: oldestName}, rows)
+		return nil
+	}
+	compacted := newContents()
+	for _, row := range checkpoint {
 		if err := compacted.addRow(row); err != nil {
 			return err
 		}
