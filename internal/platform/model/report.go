@@ -3,6 +3,8 @@ package model
 import (
 	"slices"
 	"time"
+
+	"flowdedup/internal/platform/codec"
 )
 
 // MaxLateSamples limits the length of LateCount.SampleTraceIDs.
@@ -36,9 +38,9 @@ type Report struct {
 // TrafficReport has the encodings of package assembly/traffic.
 type TrafficReport struct {
 	// Counts has a histogram for each series with spans.
-	Counts []byte `cbor:",omitempty"`
+	Counts codec.View `cbor:",omitempty"`
 	// Series has the names of those of them that the node has not delivered recently.
-	Series []byte `cbor:",omitempty"`
+	Series codec.View `cbor:",omitempty"`
 }
 
 // Match is a closed trace that keep rules select.

@@ -22,7 +22,7 @@ type reportPart struct {
 	// again. A cursor is behind it only after declare-lost, and then skips to it.
 	Acknowledged model.Time
 	// Content is a slice of an encoded reportContent. It is empty in a report without content.
-	Content []byte `cbor:",omitempty"`
+	Content codec.View `cbor:",omitempty"`
 	// Digest is the hash of the whole content, if LastIndex is not zero.
 	Digest    uint64 `cbor:",omitempty"`
 	Index     int    `cbor:",omitempty"`
@@ -33,7 +33,7 @@ type reportPart struct {
 
 type reportContent struct {
 	// Claims is a concatenation of the results of appendClaim.
-	Claims    []byte
+	Claims    codec.View
 	Late      []model.LateCount
 	SpanCount uint64
 	Matches   []*ruleMatches `cbor:",omitempty"`
