@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ type head struct {
 	request        *http.Request
 	// bodySize is that of the latest request.
 	bodySize int64
-	// route, unless nil, is the result of Config.Route.
+	// route, unless nil, serves the request in place of the Handler.
 	route                                     http.Handler
 	expectsContinue, closesConnection, isHEAD bool
 }
@@ -90,8 +91,9 @@ func (h *head) matchText(text []byte) bool {
 
 func parseHead(text []byte) (head, error) {
 	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(text), len(text)))
+	lowercase := bytes.ToLower(text)
 	if err == nil {
-		err = checkRequest(request)
+		err = cmp.Or(checkRequest(request, lowercase), checkFraming(request, lowercase))
 	}
 	if err != nil {
 		return head{}, err
@@ -102,8 +104,10 @@ func parseHead(text []byte) (head, error) {
 		expectsContinue:  strings.EqualFold(request.Header.Get("Expect"), "100-continue") && request.ProtoMinor > 0,
 		closesConnection: request.Close || request.ProtoMinor == 0, isHEAD: request.Method == http.MethodHead,
 	}
-	// net/http merges equal lengths, and ignores the length of a chunked body.
-	isSoleLength := bytes.Count(bytes.ToLower(text), []byte("\ncontent-length")) == 1 && request.ContentLength >= 0
+	if request.Method == http.MethodOptions && request.RequestURI == "*" { // Load balancers check a server with that.
+		parsed.route = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	}
+	isSoleLength := bytes.Count(lowercase, []byte("\ncontent-length")) == 1 // net/http merges equal lengths.
 	if match := lengthPattern.FindSubmatchIndex(text); match != nil && isSoleLength {
 		parsed.prefix, parsed.suffix = parsed.prefix[:match[2]], parsed.prefix[match[3]:]
 	}
@@ -111,17 +115,30 @@ func parseHead(text []byte) (head, error) {
 }
 
 // checkRequest has the checks that http.Server adds to http.ReadRequest, which keep a proxy's framing equal to ours.
-func checkRequest(request *http.Request) error {
+func checkRequest(request *http.Request, lowercaseHead []byte) error {
 	if request.ProtoMajor != 1 {
 		return fmt.Errorf("this port serves HTTP/1.1, not %s", request.Proto)
 	}
-	if !httpguts.ValidHostHeader(request.Host) {
-		return errors.New("the Host header is invalid")
+	lacksHost := request.ProtoMinor > 0 && !bytes.Contains(lowercaseHead, []byte("\nhost:"))
+	if lacksHost || !httpguts.ValidHostHeader(request.Host) {
+		return errors.New("the Host header is missing or invalid")
 	}
 	for name := range request.Header {
 		if !httpguts.ValidHeaderFieldName(name) {
 			return fmt.Errorf("the header name %.40q is invalid", name)
 		}
+	}
+	return nil
+}
+
+// checkFraming refuses the heads of RFC 9112, section 6.1, of which http.ReadRequest ignores and deletes one field.
+func checkFraming(request *http.Request, lowercaseHead []byte) error {
+	switch {
+	case !bytes.Contains(lowercaseHead, []byte("\ntransfer-encoding:")):
+	case request.ProtoMinor == 0:
+		return errors.New("an HTTP/1.0 request must not have a Transfer-Encoding")
+	case bytes.Contains(lowercaseHead, []byte("\ncontent-length:")):
+		return errors.New("the request has both a Transfer-Encoding and a Content-Length")
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -71,7 +72,7 @@ func (c *connection) readPart(input *[]byte) (hasMore bool, err error) {
 			return false, errors.New("this port serves HTTP/1.1, and the input is not a request")
 		}
 	}
-	lines, err := c.lines.takeLines(input, c.state == atHead || c.state == atTrailers)
+	lines, err := c.lines.takeLines(input, c.state == atHead)
 	switch {
 	case lines == nil:
 		return false, err
@@ -79,8 +80,10 @@ func (c *connection) readPart(input *[]byte) (hasMore bool, err error) {
 		err = c.beginRequest(lines)
 	case c.state == atChunkSize:
 		err = c.beginChunk(lines)
-	case c.state == atTrailers:
+	case c.state == atTrailers && string(lines) == "\r\n":
 		c.endBody()
+	case c.state == atTrailers:
+		err = checkTrailer(lines)
 	case string(lines) == "\r\n":
 		c.state = atChunkSize
 	default:
@@ -95,7 +98,7 @@ func (c *connection) beginRequest(text []byte) (err error) {
 		if err != nil {
 			return err
 		}
-		if c.config.Route != nil {
+		if c.head.route == nil && c.config.Route != nil {
 			c.head.route = c.config.Route(c.head.request)
 		}
 	}
@@ -118,9 +121,8 @@ func (c *connection) beginRequest(text []byte) (err error) {
 func (c *connection) continueCall(err error) {
 	c.current.isWaiting = err == nil && c.current.call.IsWaiting()
 	switch {
-	case err != nil && c.head.expectsContinue: // The client may or may not send the body.
-		c.failFraming(err)
 	case err != nil:
+		c.isLastRequest = c.isLastRequest || c.head.expectsContinue // The client may or may not send the body.
 		c.failCall(err)
 	case c.head.expectsContinue && !c.current.isWaiting:
 		c.socket.Send([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
@@ -137,6 +139,16 @@ func (c *connection) beginChunk(line []byte) error {
 	c.state, c.current.missingSize = inData, int64(size)
 	if size == 0 {
 		c.state = atTrailers
+	}
+	return nil
+}
+
+// checkTrailer accepts only a line that a proxy cannot take for the end of the request, or for the start of the next.
+func checkTrailer(line []byte) error {
+	content, hasCRLF := strings.CutSuffix(string(line), "\r\n")
+	name, value, hasColon := strings.Cut(content, ":")
+	if !hasCRLF || !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		return fmt.Errorf("the request body has the invalid trailer %.20q", line)
 	}
 	return nil
 }
