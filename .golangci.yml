@@ -153,6 +153,15 @@ linters:
             - flowdedup/internal/cluster
             - flowdedup/internal/stream
             - flowdedup/internal/assembly
+        archive:
+          files: ["**/internal/archive/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - flowdedup/internal/platform
+            - flowdedup/internal/cluster
+            - flowdedup/internal/stream
+            - flowdedup/internal/assembly
         store:
           files: ["**/internal/store/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
@@ -170,6 +179,7 @@ linters:
           list-mode: lax
           deny: *module
           allow:
+            - flowdedup/internal/archive$
             - flowdedup/internal/ingest/usage$
             - flowdedup/internal/stream$
             - flowdedup/internal/platform
@@ -205,7 +215,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(agent|assembly|cluster|ingest|node|query|store|stream)/
+        path-except: ^internal/(agent|archive|assembly|cluster|ingest|node|query|store|stream)/
       - linters: [forbidigo]
         path: ^internal/(ingest/send|node/localcluster)/
       - linters: [forbidigo, funlen]

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/display"
@@ -10,10 +11,11 @@ import (
 type explainCommand struct {
 	apiFlags
 	TraceID model.TraceID `arg:"" help:"The trace ID, as 32 hex digits or as a traceparent."`
+	Time    time.Time     `placeholder:"TIME" help:"About when the trace ran. It speeds up a search of the archive."`
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
-	explanation, err := c.newClient().ExplainTrace(ctx, c.TraceID)
+	explanation, err := c.newClient().ExplainTraceAt(ctx, c.TraceID, c.Time)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,9 @@ type nodeFlags struct {
 
 	ExportEndpoint string `placeholder:"URL" help:"OTLP backend for stored traces: grpc[s]://HOST:PORT or an HTTP URL."`
 
+	ArchiveURL       string           `placeholder:"URL" help:"Keep all spans in file:///DIRECTORY or s3://BUCKET/PREFIX."`
+	ArchiveRetention positiveDuration `help:"How long archived spans stay recoverable. Default: 24h."`
+
 	MemoryBudget byteCount `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
 	DiskBudget   byteCount `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`
 	logFlags

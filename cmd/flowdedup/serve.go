@@ -115,10 +115,15 @@ func (c *serveCommand) AfterApply() error {
 func (c *serveCommand) Run(ctx context.Context) error {
 	logger, logWriter := c.newLogger()
 	defer logWriter.Flush(time.Second)
+	archive, err := c.openArchive(ctx, c.DataDirectory)
+	if err != nil {
+		return err
+	}
 	config, err := c.buildNodeConfig(logger)
 	if err != nil {
 		return err
 	}
+	config.Host.Archive, config.ArchiveRetention = archive, time.Duration(c.ArchiveRetention)
 	// A closed log pipe would end the process in a way that systemd takes for a clean exit.
 	signal.Ignore(syscall.SIGPIPE)
 	config.Metrics.MustRegister(

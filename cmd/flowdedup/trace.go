@@ -20,6 +20,7 @@ import (
 type traceCommand struct {
 	apiFlags
 	TraceID     model.TraceID `arg:"" help:"The trace ID, as 32 hex digits or as a traceparent."`
+	Time        time.Time     `placeholder:"TIME" help:"About when the trace ran. It speeds up a search of the archive."`
 	WindowStart time.Time     `xor:"window" placeholder:"TIME" help:"The window of a trace ID that has several."`
 	Late        bool          `xor:"window" help:"Print the spans that arrived after the trace's window instead."`
 }
@@ -43,15 +44,17 @@ func (c *traceCommand) Run(ctx context.Context) error {
 			api.FormatTime(trace.ArrivalsTo))
 		return nil
 	case api.RecoverableTrace:
-		fmt.Fprintln(os.Stderr,
-			"The trace is not stored. It can be read until the lookback ends. `flowdedup pin` stores it.")
+		fmt.Fprintln(os.Stderr, "The trace is not stored. It can be read until the lookback ends, or the retention of "+
+			"an archive. Within the lookback, `flowdedup pin` stores it.")
 	}
 	c.warnOfLateSpans(ctx, client, trace.WindowStart)
 	return nil
 }
 
 func (c *traceCommand) printLateSpans(ctx context.Context, client *api.Client) error {
-	late, err := client.GetLateSpans(ctx, c.TraceID, nil)
+	parameters := url.Values{}
+	setTimeParameter(parameters, "time", c.Time)
+	late, err := client.GetLateSpans(ctx, c.TraceID, parameters)
 	if err != nil {
 		return err
 	}
@@ -80,13 +83,14 @@ func (c *traceCommand) printSpans(data []byte) error {
 func (c *traceCommand) fetchTrace(ctx context.Context, client *api.Client) (*api.Spans, error) {
 	parameters := url.Values{}
 	setTimeParameter(parameters, "window_start", c.WindowStart)
+	setTimeParameter(parameters, "time", c.Time)
 	trace, err := client.RecoverTrace(ctx, c.TraceID, parameters)
 	var failure *api.Error
 	if !errors.As(err, &failure) || failure.StatusCode != http.StatusNotFound {
 		return trace, err
 	}
 	// Unlike the read, the explanation waits for the spans of the last seconds.
-	explanation, explainError := client.ExplainTrace(ctx, c.TraceID)
+	explanation, explainError := client.ExplainTraceAt(ctx, c.TraceID, c.Time)
 	if explainError != nil {
 		return nil, errors.Join(err, explainError)
 	}
@@ -103,7 +107,7 @@ func (c *traceCommand) fetchTrace(ctx context.Context, client *api.Client) (*api
 }
 
 func (c *traceCommand) warnOfLateSpans(ctx context.Context, client *api.Client, windowStart time.Time) {
-	explanation, err := client.ExplainTrace(ctx, c.TraceID)
+	explanation, err := client.ExplainTraceAt(ctx, c.TraceID, windowStart)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "Warning: cannot check the trace for late spans:", display.EscapeText(err.Error()))
 		return

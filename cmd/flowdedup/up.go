@@ -44,6 +44,9 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := c.openArchive(ctx, config.DataDirectory); err != nil {
+		return err
+	}
 	if err := c.runCluster(ctx, config); ctx.Err() == nil {
 		return err
 	}

@@ -43,6 +43,7 @@ func (s *Service) registerHandlers() {
 	handleLookups(s, lateRecordsMethod, lateRecordQuery.getPartition, checkArrivals, (*engine).writeLateRecords)
 	handleLookups(s, locateMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeLocations)
 	handleLookups(s, explainMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeTraceState)
+	recordsMethod.Handle(s.config.Transport, s.handleCopyRecords)
 }
 
 func handleLookups[Query any](

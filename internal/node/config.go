@@ -54,6 +54,8 @@ type Config struct {
 	// ExportEndpoint, unless empty, enables the export. See export.NewBackend.
 	ExportEndpoint string
 	ExportHeaders  map[string]string
+	// ArchiveRetention applies if Host has an archive. Zero selects the default.
+	ArchiveRetention time.Duration
 
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 
+	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/clock"
 	"flowdedup/internal/cluster/refusals"
@@ -53,6 +55,8 @@ type pipeline struct {
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
 	exporter *export.Service
+	// archive is nil without an archive.
+	archive *archive.Service
 }
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
@@ -69,11 +73,12 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	if err := p.startStreams(); err != nil {
 		return err
 	}
-	clients.Streams = p.streams
-	n.queries.SetClients(clients)
 	if err := n.deleteScratchFiles(); err != nil {
 		return err
 	}
+	p.startArchive(clients.Assembly)
+	clients.Streams, clients.Archive = p.streams, p.archive
+	n.queries.SetClients(clients)
 	if p.assembler, err = assembly.New(assembly.Config{
 		Disk: n.Host.Disk, Directory: n.getPath("checkpoints"), Node: n.ID, View: n.metadata, Gate: n.Gate,
 		Indexes: assembly.NewStreamSource(p.streams, n.Gate), Registry: clients.Registry, Transport: n.transport,
@@ -132,6 +137,19 @@ func (p *pipeline) startStreams() error {
 	}
 	n.startComponent("streams", p.streams.Run)
 	return nil
+}
+
+func (p *pipeline) startArchive(client *assembly.Client) {
+	n := p.node
+	if n.Host.Archive == nil {
+		return
+	}
+	p.archive = archive.New(archive.Config{
+		Objects: n.Host.Archive, Retention: cmp.Or(n.ArchiveRetention, archive.DefaultRetention), Node: n.ID,
+		View: n.metadata, Transport: n.transport, Streams: p.streams, Assembly: client, Disk: n.Host.Disk,
+		ScratchDirectory: n.getPath("scratch"), Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+	})
+	n.startComponent("archive", p.archive.Run)
 }
 
 func (p *pipeline) startExport(client *registry.Client) error {
@@ -245,6 +263,7 @@ func (p *pipeline) getNodeStatus() state.NodeStatus {
 		Usage:            p.getUsageReport(streams.StoredBytes+assembler.CheckpointBytes, assembler),
 		Counters:         state.Counters{SpansAccepted: receiver.SpansAccepted, RequestsRefused: receiver.RequestsRefused},
 		Export:           p.exporter.GetStatus(),
+		Archive:          p.archive.GetStatus(),
 		Partitions:       assembler.Partitions,
 		Checkpoints:      assembler.Checkpoints,
 		Shards:           p.materializer.ListProgress(),

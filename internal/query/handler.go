@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
@@ -70,6 +71,8 @@ type Clients struct {
 	Usage    *usage.Meter
 	// Streams is nil until the node has opened its logs.
 	Streams StreamReader
+	// Archive is nil if the node has no archive, or has not opened its logs.
+	Archive *archive.Service
 }
 
 // StreamReader is the part of stream.Service that the reads use.

@@ -236,6 +236,7 @@ func (c *Controller) updateState(current *state.State, now time.Duration) {
 	c.updateRejections(current)
 	current.AdvanceFrontier(c.getFrontierLimit(current))
 	c.advanceCursors(current)
+	c.updateArchive(current)
 	c.updateExpiry(current, now)
 	c.measureCursorStalls(current, now)
 	c.updateGroupLeaders(current)

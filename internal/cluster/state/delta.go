@@ -36,6 +36,7 @@ type Delta struct {
 	ServiceLimits  map[string]*quota.Limit    `cbor:",omitempty"`
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
 	KeepRules      *model.KeepRules           `cbor:",omitempty"`
+	Archive        *Archive                   `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
 	Rejections     *Rejections                `cbor:",omitempty"`
 	Expiry         *Expiry                    `cbor:",omitempty"`
@@ -111,6 +112,7 @@ func NewDelta(base, next *State) *Delta {
 		ServiceLimits:  DiffMaps(base.ServiceLimits, next.ServiceLimits),
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
 		KeepRules:      diffPointers(base.KeepRules, next.KeepRules),
+		Archive:        diffPointers(base.Archive, next.Archive),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 		Rejections:     diffValues(base.Rejections, next.Rejections),
 		Expiry:         diffValues(base.Expiry, next.Expiry),
@@ -193,6 +195,7 @@ func (d *Delta) applyTo(state *State) {
 	}
 	state.ServiceHistory = cmp.Or(d.ServiceHistory, state.ServiceHistory)
 	state.KeepRules = cmp.Or(d.KeepRules, state.KeepRules)
+	state.Archive = cmp.Or(d.Archive, state.Archive)
 	state.Refusals = d.Refusals.applyTo(state.Refusals)
 	state.Rejections = *cmp.Or(d.Rejections, &state.Rejections)
 }

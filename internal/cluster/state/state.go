@@ -39,6 +39,8 @@ type State struct {
 	Identity     model.IdentityHistory
 	// KeepRules is nil until a rule is added.
 	KeepRules *model.KeepRules
+	// Archive is nil until a node has had an archive.
+	Archive *Archive
 	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it
 	// places its shards.
 	ExpectedNodeCount int
@@ -206,9 +208,9 @@ func (s *State) GetEpochRules(epoch model.Epoch) model.EpochRules {
 	return rules
 }
 
-// GetBodyWatermark returns the oldest epoch whose requests a materializer can still fetch.
+// GetBodyWatermark returns the oldest epoch whose requests a materializer can still fetch, or the archive needs.
 func (s *State) GetBodyWatermark() model.Epoch {
-	return s.Settings.GetEpoch(s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback))
+	return s.Settings.GetEpoch(min(s.GetLookbackStart(), s.GetArchiveWatermark()))
 }
 
 // GetIndexWatermark returns the oldest epoch whose index is kept. It is never after GetBodyWatermark.
@@ -231,7 +233,7 @@ func (s *State) GetReplayWatermark() model.Epoch {
 // is so old that a replay needs fewer indexes. s must not be published yet.
 func (s *State) AdvanceIndexWatermark() {
 	replayed, checkpoint := s.GetReplayWatermark(), s.Settings.GetEpoch(s.CheckpointTime)
-	s.IndexWatermark = max(s.GetIndexWatermark(), replayed, min(checkpoint, s.GetBodyWatermark()))
+	s.IndexWatermark = max(s.GetIndexWatermark(), min(max(replayed, checkpoint), s.GetBodyWatermark()))
 	if s.CheckpointTime != 0 && checkpoint < replayed {
 		s.clearCheckpoints()
 	}

@@ -77,6 +77,8 @@ type NodeStatus struct {
 	IsOverloaded bool `cbor:",omitempty"`
 	// Export is nil until the node has started its pipeline.
 	Export *ExportStatus `cbor:",omitempty"`
+	// Archive is nil if the node has no archive, or has not started its pipeline.
+	Archive *ArchiveStatus `cbor:",omitempty"`
 	// HasFullPort is true if an OTLP port has recently closed a connection because of its connection limit.
 	HasFullPort bool `cbor:",omitempty"`
 	// ObsoleteClients lists some hosts that have recently sent the header flowdedup-on-limit.

@@ -21,6 +21,8 @@ type Host struct {
 	Disk    vfs.FS
 	// Resolver is nil if a name always means the same machine.
 	Resolver Resolver
+	// Archive is nil without an archive.
+	Archive ObjectStore
 }
 
 // Resolver is implemented by net.Resolver.

@@ -64,6 +64,7 @@ func (s *server) serveStatus(request *http.Request, output *query.ResponseStream
 	diagnoseCluster(status, cluster, state)
 	diagnoseBlockedGroups(status, s.config.Commands.ListBlockedGroups(request.Context(), cluster.LeaderlessGroups))
 	diagnoseExport(status, cluster, state)
+	diagnoseArchive(status, cluster, state)
 	diagnoseServices(status, state)
 	diagnoseKeepRules(status, state)
 	return output.AppendJSON(status)

@@ -184,7 +184,16 @@ func (c *Client) GetChanges(ctx context.Context, parameters url.Values) (*Change
 
 // ExplainTrace returns what has become of a trace ID.
 func (c *Client) ExplainTrace(ctx context.Context, id model.TraceID) (*Explanation, error) {
-	return getJSON[Explanation](ctx, c, "traces/"+id.String()+"/explanation", nil)
+	return c.ExplainTraceAt(ctx, id, time.Time{})
+}
+
+// ExplainTraceAt is ExplainTrace with the parameter time, unless hint is zero.
+func (c *Client) ExplainTraceAt(ctx context.Context, id model.TraceID, hint time.Time) (*Explanation, error) {
+	parameters := url.Values{}
+	if !hint.IsZero() {
+		parameters.Set("time", FormatTime(hint))
+	}
+	return getJSON[Explanation](ctx, c, "traces/"+id.String()+"/explanation", parameters)
 }
 
 // ListTraces streams the stored traces of bucket as OTLP/JSON objects. A large trace is several objects.

@@ -52,9 +52,27 @@ type Status struct {
 	DecisionLagSeconds float64      `json:"decision_lag_seconds"`
 	// IsCatchingUp is true while decisions have a backlog, or partitions are moving between live nodes.
 	IsCatchingUp bool `json:"is_catching_up"`
-	// IsOnlyExportDegraded is true if Health would be HealthOK without the export, so that a node may be restarted.
-	IsOnlyExportDegraded bool   `json:"is_only_export_degraded,omitempty"`
-	Nodes                []Node `json:"nodes"`
+	// IsOnlyExportDegraded is true if Health would be HealthOK without the export and the archive, so that a node may
+	// be restarted.
+	IsOnlyExportDegraded bool `json:"is_only_export_degraded,omitempty"`
+	// Archive is absent without an archive.
+	Archive *Archive `json:"archive,omitempty"`
+	Nodes   []Node   `json:"nodes"`
+}
+
+// Archive describes the archive, which has the spans that arrived from From to To, except those of Missed.
+type Archive struct {
+	URL              string         `json:"url"`
+	RetentionSeconds float64        `json:"retention_seconds"`
+	From             time.Time      `json:"from"`
+	To               time.Time      `json:"to"`
+	Missed           []MissedPeriod `json:"missed"`
+}
+
+// MissedPeriod is a half-open range of arrival times.
+type MissedPeriod struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
 }
 
 // Problem is one reason for which a cluster is not healthy.

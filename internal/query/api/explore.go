@@ -175,6 +175,8 @@ type TraceWindow struct {
 	Fingerprint model.Fingerprint `json:"fingerprint,omitzero"`
 	// HasLateSpans is true if spans of the trace arrived after the window.
 	HasLateSpans bool `json:"has_late_spans"`
+	// IsArchived is true for a window that is neither stored nor within the lookback, and so cannot be pinned.
+	IsArchived bool `json:"is_archived,omitempty"`
 	// IsBucketSealed is true if the counts of the window's bucket are final.
 	IsBucketSealed bool `json:"bucket_sealed"`
 	// Records has up to 20 records whose groups store the trace, its own first. For a repeat it has

@@ -162,8 +162,9 @@ paths:
         - $ref: "#/components/parameters/trace_id"
         - name: recover
           in: query
-          description: If no selected window is stored, read an open one, or one that closed within the lookback.
+          description: If no selected window is stored, read an open one, one that closed within the lookback, or an archived one.
           schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/time"
         - name: window_start
           in: query
           description: Selects one of several windows of an ID. The default is the earliest.
@@ -196,6 +197,7 @@ paths:
       summary: Get the recoverable and the pinned late spans of a trace ID.
       parameters:
         - $ref: "#/components/parameters/trace_id"
+        - $ref: "#/components/parameters/time"
         - {name: from, in: query, description: The earliest arrival., schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, description: The end of the arrivals., schema: {$ref: "#/components/schemas/Time"}}
       responses:
@@ -210,7 +212,7 @@ paths:
     get:
       operationId: explainTrace
       summary: Say what has become of a trace ID.
-      parameters: [$ref: "#/components/parameters/trace_id"]
+      parameters: [$ref: "#/components/parameters/trace_id", $ref: "#/components/parameters/time"]
       responses:
         "200":
           description: The outcome of each window. An ID without one has status unknown.
@@ -405,6 +407,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   parameters:
+    time:
+      name: time
+      in: query
+      description: About when the trace ran. The ten minutes before and after it are searched first.
+      schema: {$ref: "#/components/schemas/Time"}
     start: {name: start, in: path, required: true, schema: {$ref: "#/components/schemas/Time"}}
     fingerprint:
       name: fingerprint
@@ -808,6 +815,7 @@ components:
         fingerprint: {$ref: "#/components/schemas/ID"}
         bucket_sealed: {type: boolean, description: The counts of the window's bucket are final.}
         has_late_spans: {type: boolean}
+        is_archived: {type: boolean, description: Only the archive has the spans.}
         may_have_more_records: {type: boolean, description: records is at its limit of 20.}
         records: {type: array, items: {$ref: "#/components/schemas/Flow"}}
     Pin:
@@ -937,7 +945,22 @@ components:
         leader: {type: string}
         decision_lag_seconds: {type: number}
         is_catching_up: {type: boolean, description: "Decisions have a backlog, or partitions are moving."}
-        is_only_export_degraded: {type: boolean, description: "The health would be ok without the export."}
+        is_only_export_degraded: {type: boolean, description: "The health would be ok without the export and the archive."}
+        archive:
+          type: object
+          description: The archive has the spans that arrived in a half-open range, except in the missed periods.
+          required: [url, retention_seconds, from, to, missed]
+          properties:
+            url: {type: string}
+            retention_seconds: {type: number}
+            from: {$ref: "#/components/schemas/Time"}
+            to: {$ref: "#/components/schemas/Time"}
+            missed:
+              type: array
+              items:
+                type: object
+                required: [from, to]
+                properties: {from: {$ref: "#/components/schemas/Time"}, to: {$ref: "#/components/schemas/Time"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Problem:
       type: object

@@ -23,6 +23,9 @@ func (p *Printer) PrintStatus(status *api.Status) {
 	if status.Leader != "" {
 		p.Printf("Cluster time %s, metadata leader %s, decision lag %s, format version %d",
 			api.FormatTime(status.Time), status.Leader, formatSeconds(status.DecisionLagSeconds), status.FormatVersion)
+		if archive := status.Archive; archive != nil {
+			p.Printf("Archive %s, from %s to %s", archive.URL, api.FormatTime(archive.From), api.FormatTime(archive.To))
+		}
 		p.PrintRow()
 	}
 	p.PrintNodes(status.Nodes)

@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/recovery"
 	"flowdedup/internal/store/registry"
 )
 
@@ -28,11 +29,14 @@ type windowEvidence struct {
 	kept []registry.Membership
 	// isWaiting is true until the links of its time have been followed, and while a provisional group keeps the trace.
 	isWaiting bool
+	// isArchived is true if assembled comes from the archive.
+	isArchived bool
 }
 
 func (r *Reader) getExplanation(ctx context.Context) (any, error) {
 	var id model.TraceID
 	r.Parameters.ReadValue("trace_id", &id)
+	startRanges := recovery.ListStartRanges(&r.Request, r.Parameters.GetTime("time", 0))
 	if r.Parameters.Err != nil {
 		return nil, r.Parameters.Err
 	}
@@ -45,6 +49,9 @@ func (r *Reader) getExplanation(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	windows, err := r.collectEvidence(ctx, id, state, summary)
+	if err == nil {
+		err = r.addArchivedWindows(ctx, id, windows, startRanges, state.Known.From)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +79,32 @@ func (r *Reader) getExplanation(ctx context.Context) (any, error) {
 	return explanation, nil
 }
 
+// addArchivedWindows searches startRanges, up to end, until one of them has a window, whether archived or not.
+func (r *Reader) addArchivedWindows(
+	ctx context.Context, id model.TraceID, windows map[model.Time]windowEvidence, startRanges []model.TimeRange,
+	end model.Time,
+) error {
+	for _, starts := range startRanges {
+		if slices.ContainsFunc(slices.Collect(maps.Keys(windows)), starts.Contains) {
+			return nil
+		}
+		starts.To = min(starts.To, end)
+		archived, err := recovery.ListArchivedWindows(ctx, &r.Request, id, starts)
+		if err != nil {
+			return err
+		}
+		for _, window := range archived {
+			windows[window.Start] = windowEvidence{assembled: window, isArchived: true}
+		}
+	}
+	return nil
+}
+
 // describeUnknownTrace lists what can have become of a trace that has opened no window since knownFrom.
 func (r *Reader) describeUnknownTrace(knownFrom model.Time, summary *StoreSummary) string {
+	if r.State.Archive.IsEnabled() {
+		return "The trace is neither stored nor archived" + recovery.DescribeArchive(r.State) + "."
+	}
 	facts := fmt.Sprintf("The trace is not stored, and opened no window since %s.", knownFrom)
 	if summary.ExpiredBefore <= r.State.Settings.Origin {
 		return facts + " Either it never arrived, or it was dropped as a repeat before then."
@@ -143,6 +174,7 @@ func (r *Reader) explainWindow(
 		WindowStart: trace.Start.UTC(), WindowEnd: trace.Start.Add(settings.Window).UTC(),
 		Fingerprint:        evidence.assembled.Fingerprint,
 		HasLateSpans:       evidence.assembled.LastArrival >= trace.Start.Add(settings.Window),
+		IsArchived:         evidence.isArchived,
 		MayHaveMoreRecords: len(evidence.groups) >= maxExplainedRecordCount,
 	}
 	keys := query.TakePrefix(evidence.groups, maxExplainedRecordCount)
@@ -201,6 +233,10 @@ func describeOutcome(window *api.TraceWindow, trace model.TraceKey, evidence win
 	case len(records) == 0 && evidence.assembled.IsOpen:
 		window.Status = api.TraceOpen
 		window.Summary = fmt.Sprintf("The trace is open until %s.", api.FormatTime(window.WindowEnd))
+	case len(records) == 0 && evidence.isArchived:
+		window.Status = api.TraceRepeat
+		window.Summary = fmt.Sprintf("The trace is not stored, and its flow %s has no record in that bucket.",
+			window.Fingerprint)
 	case len(records) == 0 && evidence.isWaiting:
 		window.Status = api.TracePending
 		window.Summary = "The trace is closed. Its flow or its links are not decided yet."
@@ -214,6 +250,9 @@ func describeOutcome(window *api.TraceWindow, trace model.TraceKey, evidence win
 		window.Status = api.TraceRepeat
 		window.Summary = fmt.Sprintf("The trace was dropped as a repeat of flow %s, whose representative is trace %s.",
 			window.Fingerprint, records[0].TraceID)
+	}
+	if window.IsArchived {
+		window.Summary += " Its spans are in the archive."
 	}
 	if window.HasLateSpans {
 		window.Summary += " Some of its spans arrived after the window."

@@ -84,10 +84,22 @@ func (r *Reader) pinCurrentWindow(
 		}
 	}
 	if err == nil && trace.Start == 0 {
-		err = query.NewError(http.StatusNotFound,
-			"trace %s is not stored and not recoverable; `flowdedup explain` says why", id)
+		starts.To = min(starts.To, current.Known.From)
+		err = r.describeUnpinnedTrace(ctx, id, starts)
 	}
 	return trace, current, err
+}
+
+func (r *Reader) describeUnpinnedTrace(ctx context.Context, id model.TraceID, starts model.TimeRange) error {
+	archived, err := recovery.ListArchivedWindows(ctx, &r.Request, id, starts)
+	switch {
+	case err != nil:
+		return err
+	case len(archived) > 0:
+		return query.NewError(http.StatusBadRequest, "trace %s is only in the archive, and a pin requires a trace "+
+			"within the lookback; `flowdedup trace --json` saves it to a file", id)
+	}
+	return newUnrecoverableError(&r.Request, id)
 }
 
 // pinRecoverableWindow returns the zero key if no window of known that opened in starts can be pinned.

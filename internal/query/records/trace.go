@@ -21,22 +21,23 @@ const MaxPartSize = 256 << 10
 func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) error {
 	var id model.TraceID
 	r.Parameters.ReadValue("trace_id", &id)
-	starts := model.TimeRange{From: r.Parameters.GetTime("window_start", 0), To: query.MaxTime}
-	if starts.From == 0 && r.Parameters.GetText("fingerprint") != "" {
+	start := r.Parameters.GetTime("window_start", 0)
+	if start == 0 && r.Parameters.GetText("fingerprint") != "" {
 		var err error
-		starts.From, err = r.findMemberStart(ctx, id)
+		start, err = r.findMemberStart(ctx, id)
 		if err != nil {
 			return err
 		}
 	}
-	if starts.From != 0 {
-		starts.To = starts.From + 1
+	startRanges := recovery.ListStartRanges(&r.Request, r.Parameters.GetTime("time", 0))
+	if start != 0 {
+		startRanges = []model.TimeRange{{From: start, To: start + 1}}
 	}
 	recovers := r.Parameters.GetFlag("recover")
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
-	trace, err := r.ReadTrace(ctx, id, recovers, starts)
+	trace, err := r.ReadTrace(ctx, id, recovers, startRanges...)
 	if err != nil {
 		return err
 	}
@@ -53,7 +54,15 @@ func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) 
 func (r *Reader) streamLateSpans(ctx context.Context, output *query.ResponseStream) error {
 	var id model.TraceID
 	r.Parameters.ReadValue("trace_id", &id)
-	arrivals := r.Parameters.GetTimeRange("", model.TimeRange{To: query.MaxTime})
+	arrivals := model.TimeRange{To: query.MaxTime}
+	if hint := r.Parameters.GetTime("time", 0); hint != 0 && r.Parameters.Err == nil && r.State.Archive.IsEnabled() {
+		var err error
+		arrivals, err = recovery.FindLateArrivals(ctx, &r.Request, id, hint)
+		if err != nil {
+			return err
+		}
+	}
+	arrivals = r.Parameters.GetTimeRange("", arrivals)
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}

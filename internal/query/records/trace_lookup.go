@@ -57,8 +57,12 @@ func (r *Reader) ReadTrace(
 	if err := r.State.RequireFormat(model.FormatVersion6, "recovering it"); err != nil {
 		return nil, query.NewError(http.StatusNotFound, "trace %s is not stored, and %v", id, err)
 	}
-	return nil, query.NewError(http.StatusNotFound,
-		"trace %s is not stored and not recoverable; `flowdedup explain` says why", id)
+	return nil, newUnrecoverableError(&r.Request, id)
+}
+
+func newUnrecoverableError(r *query.Request, id model.TraceID) error {
+	return query.NewError(http.StatusNotFound,
+		"trace %s is not stored and not recoverable%s; `flowdedup explain` says why", id, recovery.DescribeArchive(r.State))
 }
 
 // recoverTrace returns nil if no recoverable window of id opened in starts.

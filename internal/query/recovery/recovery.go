@@ -1,5 +1,5 @@
 // Package recovery reads spans that no shard stores, from the stream logs: those of an open window, of a closed window
-// within the lookback, and late spans. It writes nothing.
+// within the lookback, and late spans. Older ones come from the archive, if there is one. It writes nothing.
 //
 // The owner of the trace's partition returns the positions of the requests that hold the spans. The holders of those
 // requests extract the spans, and a loader merges them as the materializer would, and checks that none is missing.
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"flowdedup/internal/assembly"
@@ -36,19 +37,34 @@ type Window struct {
 	Spans  otlp.StoredTrace
 }
 
-// ReadWindow returns the earliest recoverable window of id that opened in starts, or nil if there is none.
-func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange) (*Window, error) {
-	if !r.State.AllowsFormat(model.FormatVersion6) ||
-		starts.To <= r.State.Settings.GetEpochStart(r.State.GetBodyWatermark()) {
-		return nil, nil
+// locateWindows returns the windows of id that opened in starts: those within the lookback or, if there is none, the
+// archived ones. So a recent trace never waits for the archive.
+func locateWindows(
+	ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange,
+) (locations assembly.TraceLocations, err error) {
+	if !r.State.AllowsFormat(model.FormatVersion6) {
+		return locations, nil
 	}
-	requiredTo := r.GetTime().Add(-MaxLag)
-	locations, err := pollLocations(ctx, r, id, starts, func(found assembly.TraceLocations) bool {
-		if len(found.Windows) == 0 {
-			return found.Known.To > min(requiredTo, starts.To)
-		}
-		return found.Windows[0].Start < found.ClosedTo || found.Known.To > requiredTo
-	})
+	locations.ClosedTo = starts.To
+	if starts.To > r.State.GetLookbackStart() {
+		requiredTo := r.GetTime().Add(-MaxLag)
+		locations, err = pollLocations(ctx, r, id, starts, func(found assembly.TraceLocations) bool {
+			if len(found.Windows) == 0 {
+				return found.Known.To > min(requiredTo, starts.To)
+			}
+			return found.Windows[0].Start < found.ClosedTo || found.Known.To > requiredTo
+		})
+		starts.To = min(starts.To, locations.Known.From)
+	}
+	if err == nil && len(locations.Windows) == 0 {
+		locations.Windows, _, err = searchArchive(ctx, r, id, starts)
+	}
+	return locations, err
+}
+
+// ReadWindow returns the earliest window that locateWindows finds, or nil if there is none.
+func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange) (*Window, error) {
+	locations, err := locateWindows(ctx, r, id, starts)
 	if err != nil || len(locations.Windows) == 0 {
 		return nil, err
 	}
@@ -61,7 +77,7 @@ func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts 
 	if err := r.RetainMemory(ctx, len(located.Positions)*positionMemory); err != nil {
 		return nil, err
 	}
-	window.Spans, err = loadSpans(ctx, r, limitedStreams{r}, spanSet{id, located.Positions, located.SpanCount, isOpen})
+	window.Spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, located.Positions, located.SpanCount, isOpen})
 	if errors.Is(err, stream.ErrReleased) {
 		return nil, nil
 	}
@@ -76,28 +92,52 @@ func ReadLateSpans(
 	if err := r.State.RequireFormat(model.FormatVersion6, "reading late spans"); err != nil {
 		return spans, covered, query.NewError(http.StatusBadRequest, "%v", err)
 	}
+	late, covered, err := locateLateSpans(ctx, r, id, arrivals, maxLag)
+	if err == nil && len(late.Positions) > 0 {
+		spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, late.Positions, late.SpanCount, true})
+	}
+	return spans, covered, err
+}
+
+// locateLateSpans asks the owner for the recent part of arrivals, and the archive for the rest. covered starts after
+// the last period that the archive has missed, although late has the earlier spans too.
+func locateLateSpans(
+	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange, maxLag time.Duration,
+) (late assembly.LateSpans, covered model.TimeRange, err error) {
 	requiredTo := min(r.GetTime().Add(-maxLag), arrivals.To-1)
 	progress, err := pollLocations(ctx, r, id, model.TimeRange{}, func(found assembly.TraceLocations) bool {
 		return found.Known.To > requiredTo
 	})
 	if err != nil {
-		return spans, covered, err
+		return late, covered, err
 	}
 	// The logs begin a window earlier, so a release during the read rarely affects it.
-	covered.From = max(arrivals.From, progress.Known.From.Add(r.State.Settings.Window),
-		assembly.GetLatePositionsFrom(r.State))
-	covered.To = max(min(arrivals.To, progress.Known.To), covered.From)
-	if covered.From == covered.To {
-		return spans, covered, nil
-	}
-	late, err := r.Assembly.LocateLateSpans(ctx, id, covered, func(positionCount int) error {
+	recent := model.TimeRange{From: max(arrivals.From, progress.Known.From.Add(r.State.Settings.Window),
+		assembly.GetLatePositionsFrom(r.State))}
+	recent.To = max(min(arrivals.To, progress.Known.To), recent.From)
+	retainPositions := func(positionCount int) error {
 		r.RecordProgress()
 		return r.RetainMemory(ctx, positionCount*positionMemory)
-	})
-	if err == nil && len(late.Positions) > 0 {
-		spans, err = loadSpans(ctx, r, limitedStreams{r}, spanSet{id, late.Positions, late.SpanCount, true})
 	}
-	return spans, covered, err
+	covered = recent
+	if recent.From < recent.To {
+		late, err = r.Assembly.LocateLateSpans(ctx, id, recent, retainPositions)
+	}
+	older, isEmpty := selectArchived(r.State, model.TimeRange{From: arrivals.From, To: min(arrivals.To, recent.From)})
+	if err != nil || isEmpty {
+		return late, covered, err
+	}
+	covered = model.TimeRange{From: older.From, To: min(arrivals.To, recent.To)}
+	for _, missed := range r.State.Archive.ListMissed(older) {
+		covered.From = min(missed.To, covered.To)
+	}
+	_, archived, err := searchArchive(ctx, r, id, older)
+	if err != nil {
+		return late, covered, err
+	}
+	late.Positions = slices.Concat(archived.Positions, late.Positions)
+	late.SpanCount += archived.SpanCount
+	return late, covered, retainPositions(len(archived.Positions))
 }
 
 // pollLocations locates the windows of id that opened in starts until the result satisfies isCurrent. A node that has

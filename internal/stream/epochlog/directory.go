@@ -24,18 +24,22 @@ func (x Index) ReadDirectory() (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeDirectory(x.key, section, x.IsVersion3())
+}
+
+func decodeDirectory(key Key, section []byte, isVersion3 bool) (_ *Directory, err error) {
 	rest, recordCount := section, len(section)/locationSize
-	if !x.IsVersion3() {
+	if !isVersion3 {
 		rest, recordCount = section[4:], int(binary.LittleEndian.Uint32(section))
 	}
-	directory := &Directory{Key: x.key, Records: make([]RecordLocation, recordCount)}
+	directory := &Directory{Key: key, Records: make([]RecordLocation, recordCount)}
 	for ordinal := range directory.Records {
 		directory.Records[ordinal], rest = decodeLocation(rest), rest[locationSize:]
 	}
 	for rest = slices.Clone(rest); len(rest) > 0; {
 		record := DefinitionRecord{location: decodeLocation(rest)}
 		if record.listing, rest, err = columns.CutListing(rest[locationSize:]); err != nil {
-			return nil, fmt.Errorf("index of %v: %w", x.key, err)
+			return nil, fmt.Errorf("index of %v: %w", key, err)
 		}
 		directory.definitions = append(directory.definitions, record)
 	}

@@ -17,12 +17,19 @@ const maxReadGap = 64 << 10
 
 var spanExtractors = sync.Pool{New: func() any { return new(otlp.Extractor) }}
 
+// pageReader is an open log.
+type pageReader interface {
+	readPages(start, end int64) (pageRange, error)
+	close()
+}
+
 // Extractor reads traces from the requests of one log. It is not safe for concurrent use.
 type Extractor struct {
-	log       inputFile
-	directory *Directory
-	spans     *otlp.Extractor
-	pages     pageRange
+	log           pageReader
+	recentEntries *entryCache
+	directory     *Directory
+	spans         *otlp.Extractor
+	pages         pageRange
 	// entries is the table of generation, or nil.
 	entries    *entryTable
 	generation uint32
@@ -35,7 +42,9 @@ func (s *Store) OpenExtractor(directory *Directory) (*Extractor, error) {
 		return nil, err
 	}
 	host.EnableDirectIO(log.file)
-	return &Extractor{log: log, directory: directory, spans: spanExtractors.Get().(*otlp.Extractor)}, nil
+	return &Extractor{
+		log: log, directory: directory, recentEntries: &s.recentEntries, spans: spanExtractors.Get().(*otlp.Extractor),
+	}, nil
 }
 
 // SetTables sets otlp.Extractor.GetTable until Close.
@@ -88,7 +97,7 @@ func (e *Extractor) readAhead(ordinals []uint32) (err error) {
 
 func (e *Extractor) readDefinition(generation uint32, id columns.EntryID) ([]byte, error) {
 	if e.entries == nil || e.generation != generation {
-		e.entries, e.generation = e.log.store.recentEntries.getTable(dictionaryKey{e.log.key.Stream, generation}), generation
+		e.entries, e.generation = e.recentEntries.getTable(dictionaryKey{e.directory.Key.Stream, generation}), generation
 	}
 	if entry := e.entries.findEntry(id); entry != nil {
 		return entry, nil

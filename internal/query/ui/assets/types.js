@@ -36,7 +36,7 @@
  *   previous_duration_seconds: number | null}} SpanDifference
  * @typedef {{flow: Flow, nearest: Flow | null, spans: SpanDifference[], truncated: boolean}} Difference
  * @typedef {{window_start: string, window_end: string, status: string, summary: string, fingerprint?: string,
- *   has_late_spans: boolean, records: Flow[], may_have_more_records: boolean}} TraceWindow
+ *   has_late_spans: boolean, is_archived?: boolean, records: Flow[], may_have_more_records: boolean}} TraceWindow
  * @typedef {{trace_id: string, status: string, summary: string, windows: TraceWindow[]}} Explanation
  * @typedef {{spans_accepted: number, spans_late: number, spans_late_with_error: number, requests_refused: number,
  *   traces_decided: number, representatives_stored: number, linked_traces_stored: number,

@@ -17,8 +17,8 @@ const refreshSeconds = 2;
 /** @type {Record<string, string>} */
 const spanTitles = { open: "Spans so far", pending: "Recovered spans", repeat: "Recovered spans" };
 
-/** @param {string} id @returns {Promise<Explanation>} */
-const fetchExplanation = (id) => fetchJSON(["traces", id, "explanation"]);
+/** @param {string} id @param {string} [time] A hint for the archive. @returns {Promise<Explanation>} */
+const fetchExplanation = (id, time) => fetchJSON(["traces", id, "explanation"], { time });
 
 /** @param {{status: string, summary: string}} outcome */
 const createOutcome = ({ status, summary }) => createElement("p", createBadge("accent", status), " ", summary);
@@ -89,7 +89,8 @@ function createSpanCard(explanation, traceWindow, spanID) {
     createElement("p", createLink(formatAPIURL(["traces", id], { recover: "true", window_start: start }), "OTLP/JSON"),
       lateArrivals &&
         [" · ", createLink(formatAPIURL(["traces", id, "late"], lateArrivals), "Late spans as OTLP/JSON")],
-      status === "repeat" && createElement("span.muted", " · A repeat can be read only until the lookback ends.")),
+      status === "repeat" &&
+        createElement("span.muted", " · A repeat can be read only until the lookback ends, or from an archive.")),
     createWaterfall(id, start, spanID, lateArrivals));
 }
 
@@ -103,7 +104,7 @@ function createWindowSection(explanation, traceWindow, spanID) {
   const section = createElement("div.stack",
     createCard(`Window opened at ${formatTime(start)} UTC`, createOutcome(traceWindow),
       traceWindow.has_late_spans && createLateWarning("this trace"),
-      createPinControl(id, traceWindow),
+      !traceWindow.is_archived && createPinControl(id, traceWindow),
       ownRecords.length > 0 &&
         [createElement("h3", "Its flow, over all traces of the bucket"), createOwnFlowTable(ownRecords[0])],
       isLinkedOrKept && fingerprint && createElement("p", "Its own flow is ",
@@ -113,7 +114,7 @@ function createWindowSection(explanation, traceWindow, spanID) {
     createSpanCard(explanation, traceWindow, spanID),
     isStored && (status === "kept" || records.length === 0
       ? createKeptGroupCard(id, start) : createMemberCard(id, start, records[0])),
-    status === "repeat" &&
+    status === "repeat" && records.length > 0 &&
       createCard("The flow's representative", createWaterfall(records[0].trace_id, records[0].window_start)));
   if (status === "open" || status === "pending") {
     refreshPeriodically(section, refreshSeconds, async () => {
@@ -129,7 +130,7 @@ function createWindowSection(explanation, traceWindow, spanID) {
 
 /** @param {Record<string, string>} query */
 export async function renderTrace(query) {
-  const explanation = await fetchExplanation(query.id);
+  const explanation = await fetchExplanation(query.id, query.time);
   const id = explanation.trace_id;
   return [
     createElement("h1", `Trace ${id}`),

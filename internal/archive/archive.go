@@ -1,0 +1,110 @@
+// Package archive copies logs and checkpoint records to an object store, and reads traces from those copies.
+//
+// Time is divided into periods. A period has one object for each stream with records, and one index object for each
+// shard's share of the partitions. An object's name and content follow from the streams, so any holder can write it,
+// and a repeated upload does no harm. One node coordinates the uploads and reports complete periods in its heartbeats.
+// The metadata leader advances state.Archive.Cursor over those, or over a period that it records as missed.
+//
+// Nothing waits for the archive except the release of logs and segments, and that only for a bounded time.
+package archive
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/stream"
+)
+
+// DefaultRetention is the default of Config.Retention.
+const DefaultRetention = 24 * time.Hour
+
+// Limits of one node on concurrent operations.
+const (
+	maxUploadCount = 4
+	maxReadCount   = 128
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Objects   host.ObjectStore
+	Retention time.Duration
+	Node      model.NodeID
+	View      state.View
+	Transport *transport.Transport
+	Streams   *stream.Service
+	Assembly  *assembly.Client
+	// An index object is built in a file of ScratchDirectory.
+	Disk             vfs.FS
+	ScratchDirectory string
+	Gate             *priority.Gate
+	Logger           *slog.Logger
+	Metrics          prometheus.Registerer
+}
+
+// Service is one node's access to the archive. It is safe for concurrent use.
+type Service struct {
+	config                       Config
+	uploadSlots, readSlots       *semaphore.Weighted
+	uploadedBytes, uploadedCount prometheus.Counter
+
+	mutex sync.Mutex
+	// uploaded and failure are those of state.ArchiveStatus. Only Run changes them.
+	uploaded []model.TimeRange
+	failure  string
+}
+
+// New registers the peer method.
+func New(config Config) *Service {
+	factory := metric.NewFactory(config.Metrics, "flowdedup_archive_")
+	s := &Service{
+		config: config, uploadSlots: semaphore.NewWeighted(maxUploadCount), readSlots: semaphore.NewWeighted(maxReadCount),
+		uploadedBytes: factory.NewCounter("uploaded_bytes_total", "Size of the objects that this node has written."),
+		uploadedCount: factory.NewCounter("uploaded_objects_total", "Objects that this node has written."),
+	}
+	factory.AddGauge("missed_seconds", "Length of the periods within the retention that the archive has missed.",
+		s.sumMissedSeconds)
+	uploadMethod.Handle(config.Transport, s.handleUpload)
+	return s
+}
+
+func (s *Service) sumMissedSeconds() (seconds float64) {
+	if archive := s.config.View.GetState().Archive; archive != nil {
+		for _, missed := range archive.Missed {
+			seconds += missed.To.Sub(missed.From).Seconds()
+		}
+	}
+	return seconds
+}
+
+// GetStatus returns nil for a nil service.
+func (s *Service) GetStatus() *state.ArchiveStatus {
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &state.ArchiveStatus{
+		URL: s.config.Objects.GetURL(), Retention: s.config.Retention, Uploaded: s.uploaded, Failure: s.failure,
+	}
+}
+
+// CheckURL returns an error unless s, which may be nil, accesses the archive of current.
+func (s *Service) CheckURL(current *state.State) error {
+	if s == nil || current.Archive == nil || s.config.Objects.GetURL() != current.Archive.URL {
+		return errors.New("this node is still starting, or lacks the --archive-url of the cluster")
+	}
+	return nil
+}

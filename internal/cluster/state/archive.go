@@ -1,0 +1,66 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"flowdedup/internal/platform/model"
+)
+
+// maxArchivePeriod makes a day 1,440 periods, which a lookup without a hint reads.
+const maxArchivePeriod = time.Minute
+
+// Archive describes the objects that keep spans recoverable beyond the lookback. Its times are bounds of periods.
+type Archive struct {
+	URL       string
+	Retention time.Duration
+	// Nodes lists the live members that have URL, in ascending order. The first one coordinates the uploads.
+	Nodes []model.NodeID
+	// IsDisabled is true while no node has a URL. Cursor then retains nothing.
+	IsDisabled bool `cbor:",omitempty"`
+	// Each period from From to Cursor is either complete in the archive or in Missed. The nodes retain the logs and the
+	// checkpoint segments from Cursor on.
+	From, Cursor model.Time
+	Missed       []model.TimeRange `cbor:",omitempty"`
+}
+
+// ArchiveStatus is the part of a heartbeat that only a node with an archive sends.
+type ArchiveStatus struct {
+	URL       string
+	Retention time.Duration
+	// Uploaded lists the complete periods from Archive.Cursor on that the node knows of as a coordinator.
+	Uploaded []model.TimeRange `cbor:",omitempty"`
+	// Failure is the error of the coordinator's last pass, or empty.
+	Failure string `cbor:",omitempty"`
+}
+
+// IsEnabled reports whether a, which may be nil, receives uploads.
+func (a *Archive) IsEnabled() bool { return a != nil && !a.IsDisabled }
+
+// ListMissed returns the ranges of a.Missed that overlap timeRange.
+func (a *Archive) ListMissed(timeRange model.TimeRange) []model.TimeRange {
+	return slices.DeleteFunc(slices.Clone(a.Missed), func(missed model.TimeRange) bool {
+		return !missed.Overlaps(timeRange)
+	})
+}
+
+// GetArchivePeriod returns the period of the archive that contains t. A period consists of whole epochs.
+func (s *State) GetArchivePeriod(t model.Time) model.TimeRange {
+	length := max(min(s.Settings.Bucket, maxArchivePeriod).Truncate(s.Settings.EpochLength), s.Settings.EpochLength)
+	start := t.Truncate(length)
+	return model.TimeRange{From: start, To: start.Add(length)}
+}
+
+// GetArchiveWatermark returns the time from which the archive still needs logs and checkpoint segments.
+func (s *State) GetArchiveWatermark() model.Time {
+	if !s.Archive.IsEnabled() {
+		return math.MaxInt64
+	}
+	return s.Archive.Cursor
+}
+
+// GetLookbackStart returns the oldest arrival time whose requests a materializer can still need.
+func (s *State) GetLookbackStart() model.Time {
+	return s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback)
+}

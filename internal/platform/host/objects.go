@@ -1,0 +1,20 @@
+package host
+
+import (
+	"context"
+	"io"
+)
+
+// ObjectStore holds immutable objects that all nodes share. A name has the form DIRECTORY/BASE. Every method returns
+// soon after ctx has ended, even if the store hangs.
+type ObjectStore interface {
+	// GetURL identifies the store. It contains no credential.
+	GetURL() string
+	// PutObject atomically and durably creates or replaces an object with the size bytes that write produces. After an
+	// error, write may still be running.
+	PutObject(ctx context.Context, name string, size int64, write func(io.Writer) error) error
+	// ReadRange returns size bytes from offset on, where size is positive. A missing object gives fs.ErrNotExist.
+	ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error)
+	// DeleteBefore deletes the objects of directory whose base names are less than base.
+	DeleteBefore(ctx context.Context, directory, base string) error
+}
