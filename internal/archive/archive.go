@@ -1,7 +1,7 @@
 // Package archive copies logs and checkpoint records to an object store, and reads traces from those copies.
 //
 // Time is divided into periods. A period has one object for each stream with records, and one index object for each
-// shard's share of the partitions. An object's name and content follow from the streams, so any holder can write it,
+// group of partitions. An object's name and content follow from the streams, so any holder can write it,
 // and a repeated upload does no harm. One node coordinates the uploads and reports complete periods in its heartbeats.
 // The metadata leader advances state.Archive.Cursor over those, or over a period that it records as missed.
 //

@@ -83,22 +83,34 @@ func (s *Service) deleteExpiredObjects(ctx context.Context, current *state.State
 	return s.config.Objects.DeleteBefore(ctx, getDirectory(current), formatTime(end))
 }
 
-// uploadPendingPeriods tries each final period once. It starts with the newest, so that a store which is too slow for
-// all periods still completes some, instead of working on those that are about to be given up.
+// uploadPendingPeriods tries each final period once. The oldest is the most urgent, but alternates with the newest,
+// because a store that is too slow for all periods would otherwise get only those that are given up during the upload.
 func (s *Service) uploadPendingPeriods(ctx context.Context, current *state.State) (failure error) {
-	end := current.GetArchivePeriod(current.Settings.GetCheckpointInterval(current.Reported).From).From
-	for ctx.Err() == nil && s.isCoordinator(current) && end > current.Archive.Cursor {
-		period := current.GetArchivePeriod(end - 1)
-		if !slices.ContainsFunc(s.uploaded, period.Overlaps) {
-			err := s.uploadPeriod(ctx, current, period)
-			if err == nil {
-				s.addUploadedPeriod(period, current.Archive.Cursor)
-			} else if ctx.Err() == nil {
-				failure = err
-				s.setFailure(err)
-			}
+	finalTo := current.Settings.GetCheckpointInterval(current.Reported).From
+	pending := model.TimeRange{To: current.GetArchivePeriod(finalTo).From}
+	for takesOldest := true; ctx.Err() == nil && s.isCoordinator(current); current = s.config.View.GetState() {
+		pending.From = max(pending.From, current.Archive.Cursor)
+		if pending.From >= pending.To {
+			break
 		}
-		end, current = period.From, s.config.View.GetState()
+		period := current.GetArchivePeriod(pending.From)
+		if takesOldest {
+			pending.From = period.To
+		} else {
+			period = current.GetArchivePeriod(pending.To - 1)
+			pending.To = period.From
+		}
+		if slices.ContainsFunc(s.uploaded, period.Overlaps) {
+			continue
+		}
+		takesOldest = !takesOldest
+		err := s.uploadPeriod(ctx, current, period)
+		if err == nil {
+			s.addUploadedPeriod(period, current.Archive.Cursor)
+		} else if ctx.Err() == nil {
+			failure = err
+			s.setFailure(err)
+		}
 	}
 	return failure
 }
@@ -125,11 +137,12 @@ func (s *Service) uploadPeriod(ctx context.Context, current *state.State, period
 	if err := uploads.Wait(); err != nil {
 		return err
 	}
-	for shard := range current.Settings.ShardCount {
-		nodes := current.Archive.Nodes
-		builders := []model.NodeID{nodes[shard%len(nodes)], nodes[(shard+1)%len(nodes)]}
+	nodes, periodNumber := current.Archive.Nodes, int(period.From/(period.To-period.From))
+	for group := range (current.Settings.PartitionCount + groupSize - 1) / groupSize {
+		first := periodNumber + group
+		builders := []model.NodeID{nodes[first%len(nodes)], nodes[(first+1)%len(nodes)]}
 		uploads.Go(func() error {
-			return s.delegateUpload(ctx, object{Period: period, Shard: model.Shard(shard)}, builders)
+			return s.delegateUpload(ctx, object{Period: period, Group: group}, builders)
 		})
 	}
 	return uploads.Wait()

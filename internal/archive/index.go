@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// groupSize is the number of partitions in an index object. The partition count grows with the cluster.
+	groupSize = 64
 	// sectionsPerPartition divides a period's records by hash, so that a lookup reads about 1/8,000 of them.
 	sectionsPerPartition = 32
 	// concurrentPeriodCount is the number of periods that one search reads at a time.
@@ -28,7 +30,7 @@ const (
 // getSection uses the low bits of the hash, because the high ones select the partition.
 func getSection(id *model.TraceID) int { return int(xxh3.Hash(id[:]) % sectionsPerPartition) }
 
-// uploadIndex writes an object with the records of the partitions whose number is target.Shard modulo the shard count.
+// uploadIndex writes an object with the records of the partitions of target.Group.
 // The table comes first and needs all sizes, so the sections wait in a file.
 func (s *Service) uploadIndex(ctx context.Context, current *state.State, target object) error {
 	disk := s.config.Disk
@@ -60,11 +62,11 @@ func (s *Service) uploadIndex(ctx context.Context, current *state.State, target 
 func (s *Service) writeSections(
 	ctx context.Context, current *state.State, target object, output io.Writer,
 ) (table []byte, size int64, _ error) {
-	settings, name := &current.Settings, target.getName(current)
-	partitionCount := (settings.PartitionCount - int(target.Shard) + settings.ShardCount - 1) / settings.ShardCount
-	size = int64(partitionCount) * sectionsPerPartition * entrySize
+	name, first := target.getName(current), target.Group*groupSize
+	end := min(first+groupSize, current.Settings.PartitionCount)
+	size = int64(end-first) * sectionsPerPartition * entrySize
 	var sections [sectionsPerPartition][]byte
-	for partition := int(target.Shard); partition < settings.PartitionCount; partition += settings.ShardCount {
+	for partition := first; partition < end; partition++ {
 		records, err := s.config.Assembly.CopyRecords(ctx, model.Partition(partition), target.Period, nil)
 		if err != nil {
 			return nil, 0, err
@@ -125,7 +127,7 @@ func (s *Service) FindRecords(
 func (s *Service) readPeriod(
 	ctx context.Context, current *state.State, id model.TraceID, period model.TimeRange, end model.Time,
 ) (records assembly.Records, _ error) {
-	partition, shardCount := id.GetPartition(current.Settings.PartitionCount), current.Settings.ShardCount
+	partition := id.GetPartition(current.Settings.PartitionCount)
 	var checkpointError error
 	if period.From >= current.Archive.Cursor {
 		closed := model.TimeRange{From: period.From, To: min(period.To, end)}
@@ -133,8 +135,8 @@ func (s *Service) readPeriod(
 			return records, nil
 		}
 	}
-	name := object{Period: period, Shard: model.Shard(int(partition) % shardCount)}.getName(current)
-	section, _, err := s.readSection(ctx, name, int(partition)/shardCount*sectionsPerPartition+getSection(&id))
+	name := object{Period: period, Group: int(partition) / groupSize}.getName(current)
+	section, _, err := s.readSection(ctx, name, int(partition)%groupSize*sectionsPerPartition+getSection(&id))
 	if err != nil {
 		return nil, cmp.Or(checkpointError, err)
 	}

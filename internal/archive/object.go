@@ -11,11 +11,11 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// object identifies an object of a period: the logs of Stream or, if that is zero, the index of Shard.
+// object identifies an object of a period: the logs of Stream or, if that is zero, the index of a Group of partitions.
 type object struct {
 	Period model.TimeRange
 	Stream model.StreamID `cbor:",omitempty"`
-	Shard  model.Shard    `cbor:",omitempty"`
+	Group  int            `cbor:",omitempty"`
 }
 
 func getDirectory(current *state.State) string { return fmt.Sprintf("%016x", current.ClusterID) }
@@ -27,7 +27,7 @@ func (o object) getName(current *state.State) string {
 	if o.Stream != 0 {
 		return fmt.Sprintf("%s/%s-%d.logs", getDirectory(current), formatTime(o.Period.From), o.Stream)
 	}
-	return fmt.Sprintf("%s/%s-%d.index", getDirectory(current), formatTime(o.Period.From), o.Shard)
+	return fmt.Sprintf("%s/%s-%d.index", getDirectory(current), formatTime(o.Period.From), o.Group)
 }
 
 // An object is a table of entries, followed by the sections that they locate.

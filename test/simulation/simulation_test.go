@@ -118,6 +118,17 @@ func TestSeeds(t *testing.T) {
 	t.Logf("ran %d seeds in %s of CPU time", *seedCount, time.Duration(cpuTime.Load()).Round(time.Millisecond))
 }
 
+// TestArchiveSeeds runs a quarter as many seeds as TestSeeds.
+func TestArchiveSeeds(t *testing.T) {
+	program := buildSimulator(t)
+	program.faults = "archive"
+	runSeeds(t, program, *firstSeed, (*seedCount+3)/4, func(result runResult) bool {
+		t.Logf("seed %d: %s", result.seed, regexp.MustCompile(`msg=archive .*|ArchivedTraces:\d+`).FindAll(result.history, -1))
+		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+		return true
+	})
+}
+
 func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 	program := buildSimulator(t)
 	program.faults = "partial-partition"

@@ -3,6 +3,7 @@ package control
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
@@ -11,9 +12,32 @@ import (
 // maxArchiveDelay is the number of periods for which the archive can delay the release of logs.
 const maxArchiveDelay = 5
 
+// lookbackSample is State.GetLookbackStart at one moment.
+type lookbackSample struct {
+	observedAt time.Duration
+	start      model.Time
+}
+
+// getDelayedLookbackStart returns State.GetLookbackStart as of delay ago, or zero if this leader is younger. After a
+// stop or a stall the lookback jumps, and the archive then needs that time too.
+func (c *Controller) getDelayedLookbackStart(current *state.State, now, delay time.Duration) model.Time {
+	samples, start := c.lookbackSamples, current.GetLookbackStart()
+	if len(samples) == 0 || samples[len(samples)-1].start != start {
+		samples = append(samples, lookbackSample{now, start})
+	}
+	for len(samples) > 1 && now-samples[1].observedAt >= delay {
+		samples = samples[1:]
+	}
+	c.lookbackSamples = samples
+	if now-samples[0].observedAt < delay {
+		return 0
+	}
+	return samples[0].start
+}
+
 // updateArchive follows the nodes' archive options, and advances the archive's cursor over the periods that are
 // uploaded or given up.
-func (c *Controller) updateArchive(current *state.State) {
+func (c *Controller) updateArchive(current *state.State, now time.Duration) {
 	if !current.AllowsFormat(model.FormatVersion6) {
 		return
 	}
@@ -21,11 +45,12 @@ func (c *Controller) updateArchive(current *state.State) {
 	if archive == nil {
 		return
 	}
-	if archive.IsEnabled() {
-		c.advanceArchive(current, archive)
-	}
 	expiry := current.GetArchivePeriod(current.Time.Add(-archive.Retention - current.Settings.Window)).From
-	archive.From = max(archive.From, min(expiry, archive.Cursor))
+	archive.From = max(archive.From, min(expiry, current.GetArchivePeriod(current.Reported).From))
+	archive.Cursor = max(archive.Cursor, archive.From)
+	if archive.IsEnabled() {
+		c.advanceArchive(current, archive, now)
+	}
 	archive.Missed = archive.ListMissed(model.TimeRange{From: archive.From, To: archive.Cursor})
 	if len(archive.Missed) == 0 {
 		archive.Missed = nil
@@ -94,9 +119,9 @@ func getArchiveStart(current *state.State) model.Time {
 }
 
 // advanceArchive gives up the periods that have delayed their release for too long, or at all if a disk is filling.
-func (c *Controller) advanceArchive(current *state.State, archive *state.Archive) {
+func (c *Controller) advanceArchive(current *state.State, archive *state.Archive, now time.Duration) {
 	period := current.GetArchivePeriod(archive.Cursor)
-	deadline := current.GetLookbackStart() - maxArchiveDelay*(period.To-period.From)
+	deadline := c.getDelayedLookbackStart(current, now, maxArchiveDelay*period.To.Sub(period.From))
 	var uploaded []model.TimeRange
 	for id, node := range c.nodes {
 		if current.IsLive(id) && node.status.DiskUsagePercent > diskLowWatermarkPercent {

@@ -24,6 +24,9 @@ const (
 // Controller holds what one leader has learned from heartbeats, and derives state changes from it.
 // It does no I/O and is not safe for concurrent use. Its times are readings of the monotonic clock.
 type Controller struct {
+	// lookbackSamples belongs to getDelayedLookbackStart.
+	lookbackSamples []lookbackSample
+
 	logger *slog.Logger
 	// termID is the ID of this leader's Term.
 	termID uint64
@@ -236,7 +239,7 @@ func (c *Controller) updateState(current *state.State, now time.Duration) {
 	c.updateRejections(current)
 	current.AdvanceFrontier(c.getFrontierLimit(current))
 	c.advanceCursors(current)
-	c.updateArchive(current)
+	c.updateArchive(current, now)
 	c.updateExpiry(current, now)
 	c.measureCursorStalls(current, now)
 	c.updateGroupLeaders(current)

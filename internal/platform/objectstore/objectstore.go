@@ -3,7 +3,6 @@ package objectstore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -38,8 +37,8 @@ func Open(address string, getVariable func(name string) string) (host.ObjectStor
 
 // CheckAccess writes, reads, lists and deletes an object.
 func CheckAccess(ctx context.Context, store host.ObjectStore) error {
-	const directory = "probes"
-	base := rand.Text()
+	// Concurrent checks share the object. Its successor precedes the names of their temporary files.
+	const directory, base, successor = "checks", "access", "access!"
 	err := store.PutObject(ctx, directory+"/"+base, 1, func(output io.Writer) error {
 		_, err := output.Write([]byte{0})
 		return err
@@ -51,7 +50,7 @@ func CheckAccess(ctx context.Context, store host.ObjectStore) error {
 		err = nil // Another node's check has deleted it.
 	}
 	if err == nil {
-		err = store.DeleteBefore(ctx, directory, base+"0")
+		err = store.DeleteBefore(ctx, directory, successor)
 	}
 	return err
 }

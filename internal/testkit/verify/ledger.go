@@ -25,6 +25,8 @@ type Totals struct {
 	LinkedTraces    int64 `json:"linked_traces"`
 	// KeptTraces counts the checked traces of keep rules, once for each rule.
 	KeptTraces int64 `json:"kept_traces"`
+	// ArchivedTraces counts the traces that were checked after their logs were released.
+	ArchivedTraces int64 `json:"archived_traces"`
 	// MaxStoreDelayMs is the longest time from the close of a bucket to the stored_at of a complete record in it.
 	MaxStoreDelayMs int64 `json:"max_store_delay_ms"`
 	// MaxSealDelayMs is the longest time from the close of a bucket to the first poll that showed it sealed.
@@ -41,6 +43,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.OnceOnlyRecords += other.OnceOnlyRecords
 	t.LinkedTraces += other.LinkedTraces
 	t.KeptTraces += other.KeptTraces
+	t.ArchivedTraces += other.ArchivedTraces
 	t.MaxStoreDelayMs = max(t.MaxStoreDelayMs, other.MaxStoreDelayMs)
 	t.MaxSealDelayMs = max(t.MaxSealDelayMs, other.MaxSealDelayMs)
 }

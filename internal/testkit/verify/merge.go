@@ -36,6 +36,9 @@ func (r *Report) String() string {
 		optional += fmt.Sprintf("traffic metrics: %d series, %d spans and calls in overflow\n",
 			r.TrafficSeries, r.OverflowCount)
 	}
+	if r.ArchivedTraces > 0 {
+		kept += fmt.Sprintf("archived traces: %d\n", r.ArchivedTraces)
+	}
 	return fmt.Sprintf("traces: %d counted, %s expected, %d ambiguous\n"+
 		"late spans: %d counted, %s expected\n"+
 		"records: %d (%d once-only flows), with %d linked traces\n%s"+

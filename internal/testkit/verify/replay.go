@@ -215,6 +215,9 @@ func (r *replay) finishTrace(trace loadgen.TraceNumber, pending *pendingTrace) {
 	if len(r.keepRules) > 0 {
 		r.matchTrace(trace, pending.deliveries, &result)
 	}
+	if r.config.HasArchive {
+		r.sampleTrace(trace, pending.deliveries, &result)
+	}
 	if windows := result.windows; len(windows) > 0 {
 		period := Range{
 			r.timing.getBucketStart(windows[0].opening.Min), r.timing.getBucketStart(windows[len(windows)-1].opening.Max),

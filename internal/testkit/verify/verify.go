@@ -40,6 +40,7 @@ type Config struct {
 	MaxSaveDelay time.Duration `help:"Time after a failed attempt in which a paused node may save it. Default: 2m."`
 	SampleSize   int           `help:"Records per bucket that are read repeatedly during the run. Default: 1000."`
 	HasKeepRules bool          `name:"keep-rules" help:"Add two keep rules for the run, and check their traces."`
+	HasArchive   bool          `name:"archive" help:"Wait for the lookback, and read a sample of traces from the archive."`
 
 	// HasOtherClients allows late spans of services that the workload does not have.
 	HasOtherClients bool `kong:"-"`
@@ -158,6 +159,11 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	outcomes := v.replayWorkload()
 	v.checkRecords(outcomes)
 	v.checkKeptTraces(outcomes)
+	if config.HasArchive {
+		if err := v.checkArchive(ctx); err != nil {
+			return nil, err
+		}
+	}
 	v.ledger.HasFaults = config.HasFaults
 	v.ledger.Violations = v.violations.Violations
 	return v.ledger, nil
@@ -188,7 +194,8 @@ type verifier struct {
 	keptFromMs  int64
 
 	// traffic is nil unless the traffic metrics are checked.
-	traffic *trafficModel
+	traffic       *trafficModel
+	archiveSample archiveSample
 
 	// identities is read before the load. Its Applied is updated whenever a bucket is sealed.
 	identities identityHistory

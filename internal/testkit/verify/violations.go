@@ -24,6 +24,7 @@ const (
 	RuleTime       Rule = "time"     // window_start and bucket follow from the arrival times
 	RuleKeep       Rule = "keep"     // keep rules count and store exactly the matching traces
 	RuleTraffic    Rule = "traffic"  // the traffic metrics count each span and call once
+	RuleArchive    Rule = "archive"  // archived traces and late spans are whole, or their period is reported as missed
 	RuleNovelty    Rule = "new"      // new, subset_of and first_seen follow from the earlier records
 )
 

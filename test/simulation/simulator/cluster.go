@@ -157,7 +157,7 @@ func (s *server) startNode() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{id: c.lastProcessID, cancel: cancel, exited: make(chan struct{}), mayFail: s.hasDiskFault}
 	started.Node = node.New(node.Config{
-		Host: s.Start(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
+		Host: s.startHost(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
 		Seeds: []string{"n0:4", "n1:4", "n2:4"}, Settings: c.Settings, ExpectedNodeCount: c.NodeCount,
 		MaxSiblingCount: &c.MaxSiblingCount, DurationThresholds: c.DurationThresholds,
 		Limits: model.Limits{Retention: c.Retention},

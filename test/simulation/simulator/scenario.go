@@ -42,6 +42,8 @@ type scenario struct {
 	Retention time.Duration
 	// WorkCosts has the processor time for one unit of each kind of work. Other work takes none.
 	WorkCosts map[string]time.Duration
+	// Archive is nil without an archive.
+	Archive *sharedArchive
 }
 
 func drawScenario() scenario {
@@ -133,6 +135,7 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 
 	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: maxFaultDuration}
 	verification.HasKeepRules = load.Seed%3 == 0
+	verification.HasArchive = parameters.Archive != nil
 	verification.IsWorking = func(address string) bool {
 		return slices.ContainsFunc(c.listMembers(), func(s *server) bool { return s.addresses.API == address })
 	}
@@ -163,6 +166,9 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 	faults.Wait()
 	waitUntil(progressTimeout, c.checkHealth)
 	waitUntil(progressTimeout, c.checkQuiescence)
+	if c.Archive != nil {
+		waitUntil(progressTimeout, c.checkArchive)
+	}
 	if c.Retention != 0 {
 		c.checkExpiry()
 	}
