@@ -13,7 +13,7 @@ import (
 
 // An archive that does not answer delays a restart by restartProbeTimeout.
 const (
-	firstProbeTimeout   = 15 * time.Second
+	firstProbeTimeout   = 10 * time.Second
 	restartProbeTimeout = 2 * time.Second
 )
 

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,6 +72,13 @@ func StartS3Server(t testing.TB) *S3Server {
 	t.Cleanup(s.Kill)
 	s.Start()
 	WaitUntil(t, func(ctx context.Context) error { return s.Client.MakeBucket(ctx, S3Bucket, minio.MakeBucketOptions{}) })
+	// The volume server starts later than the S3 port.
+	WaitUntil(t, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err := s.Client.PutObject(ctx, S3Bucket, "ready", strings.NewReader("0"), 1, minio.PutObjectOptions{})
+		return errors.Join(err, s.Client.RemoveObject(ctx, S3Bucket, "ready", minio.RemoveObjectOptions{}))
+	})
 	return s
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
@@ -134,6 +135,9 @@ func (s *directoryStore) DeleteBefore(ctx context.Context, directory, base strin
 			if name < base && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 				err = s.disk.Remove(s.disk.PathJoin(s.root, directory, name))
 			}
+		}
+		if err == nil && len(names) > 0 && slices.Max(names) < base {
+			_ = s.disk.Remove(s.disk.PathJoin(s.root, directory)) // It fails if a write has begun meanwhile.
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil

@@ -3,11 +3,13 @@ package objectstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"path"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,22 +37,30 @@ func Open(address string, getVariable func(name string) string) (host.ObjectStor
 	return nil, fmt.Errorf("%q is neither file:///DIRECTORY, with an absolute path, nor s3://BUCKET/PREFIX", address)
 }
 
-// CheckAccess writes, reads, lists and deletes an object.
+// CheckAccess writes, reads, lists and deletes an object. While store is unavailable, it tries again until ctx ends.
 func CheckAccess(ctx context.Context, store host.ObjectStore) error {
-	// Concurrent checks share the object. Its successor precedes the names of their temporary files.
-	const directory, base, successor = "checks", "access", "access!"
-	err := store.PutObject(ctx, directory+"/"+base, 1, func(output io.Writer) error {
+	const retryDelay = 500 * time.Millisecond
+	directory := "check-" + rand.Text()
+	err := checkDirectory(ctx, store, directory)
+	for errors.Is(err, ErrUnavailable) && host.Sleep(ctx, retryDelay) == nil {
+		if next := checkDirectory(ctx, store, directory); next == nil || ctx.Err() == nil {
+			err = next
+		}
+	}
+	return err
+}
+
+func checkDirectory(ctx context.Context, store host.ObjectStore, directory string) error {
+	name := directory + "/0"
+	err := store.PutObject(ctx, name, 1, func(output io.Writer) error {
 		_, err := output.Write([]byte{0})
 		return err
 	})
 	if err == nil {
-		_, err = store.ReadRange(ctx, directory+"/"+base, 0, 1)
-	}
-	if errors.Is(err, errMissing) {
-		err = nil // Another node's check has deleted it.
+		_, err = store.ReadRange(ctx, name, 0, 1)
 	}
 	if err == nil {
-		err = store.DeleteBefore(ctx, directory, successor)
+		err = store.DeleteBefore(ctx, directory, "1")
 	}
 	return err
 }

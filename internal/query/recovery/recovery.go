@@ -105,7 +105,12 @@ func locateLateSpans(
 	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange, maxLag time.Duration,
 ) (late assembly.LateSpans, covered model.TimeRange, err error) {
 	requiredTo := min(r.GetTime().Add(-maxLag), arrivals.To-1)
-	progress, err := pollLocations(ctx, r, id, model.TimeRange{}, func(found assembly.TraceLocations) bool {
+	// Unless the caller asks for earlier arrivals, a trace with a recent window does not wait for the archive.
+	var starts model.TimeRange
+	if arrivals.From == 0 && r.State.Archive.IsEnabled() {
+		starts.To = arrivals.To
+	}
+	progress, err := pollLocations(ctx, r, id, starts, func(found assembly.TraceLocations) bool {
 		return found.Known.To > requiredTo
 	})
 	if err != nil {
@@ -124,7 +129,7 @@ func locateLateSpans(
 		late, err = r.Assembly.LocateLateSpans(ctx, id, recent, retainPositions)
 	}
 	older, isEmpty := selectArchived(r.State, model.TimeRange{From: arrivals.From, To: min(arrivals.To, recent.From)})
-	if err != nil || isEmpty {
+	if err != nil || isEmpty || len(progress.Windows) > 0 {
 		return late, covered, err
 	}
 	covered = model.TimeRange{From: older.From, To: min(arrivals.To, recent.To)}

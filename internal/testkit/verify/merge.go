@@ -37,7 +37,7 @@ func (r *Report) String() string {
 			r.TrafficSeries, r.OverflowCount)
 	}
 	if r.ArchivedTraces > 0 {
-		kept += fmt.Sprintf("archived traces: %d\n", r.ArchivedTraces)
+		optional += fmt.Sprintf("archived traces: %d\n", r.ArchivedTraces)
 	}
 	return fmt.Sprintf("traces: %d counted, %s expected, %d ambiguous\n"+
 		"late spans: %d counted, %s expected\n"+
