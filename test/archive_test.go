@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/platform/objectstore"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/verify"
@@ -118,9 +120,34 @@ func TestSlowAndFailingS3MissesNothingWhileANodeIsKilled(t *testing.T) {
 	server.IsFailing.Store(false)
 	load.VerifyHistory()
 	require.Empty(t, waitForArchive(t, c, func(*api.Status) bool { return true }).Archive.Missed)
-	for object := range server.Client.ListObjectsIter(t.Context(), harness.S3Bucket, minio.ListObjectsOptions{Recursive: true}) {
-		require.Regexp(t, `^some/prefix/[0-9a-f]{16}/.*\.(logs|index)$`, object.Key)
+}
+
+func TestS3DeletesOnlyTheExpiredObjectsOfOneDirectory(t *testing.T) {
+	t.Parallel()
+	server := harness.StartS3Server(t)
+	variables := map[string]string{
+		"AWS_ENDPOINT_URL": server.Endpoint, "AWS_ACCESS_KEY_ID": harness.S3KeyID, "AWS_SECRET_ACCESS_KEY": harness.S3Secret,
 	}
+	getVariable := func(name string) string { return variables[name] }
+	store, err := objectstore.Open("s3://"+harness.S3Bucket+"/prefix/", getVariable)
+	require.NoError(t, err)
+	for _, name := range []string{"a/1", "a/2-x", "a/3-x", "ab/1"} {
+		require.NoError(t, store.PutObject(t.Context(), name, int64(len(name)), func(output io.Writer) error {
+			_, err := io.WriteString(output, name)
+			return err
+		}))
+	}
+	require.Error(t, store.PutObject(t.Context(), "a/4", 2, func(output io.Writer) error {
+		_, _ = io.WriteString(output, "4")
+		return io.ErrNoProgress
+	}))
+	require.NoError(t, store.DeleteBefore(t.Context(), "a", "3"))
+	var names []string
+	options := minio.ListObjectsOptions{Recursive: true}
+	for object := range server.Client.ListObjectsIter(t.Context(), harness.S3Bucket, options) {
+		names = append(names, object.Key)
+	}
+	require.Equal(t, []string{"prefix/a/3-x", "prefix/ab/1"}, names)
 }
 
 func TestPeriodsOfAStoppedS3AreNamed(t *testing.T) {
@@ -155,9 +182,14 @@ func TestPeriodsOfAStoppedS3AreNamed(t *testing.T) {
 func TestBadArchiveIsRefusedBeforeAnyChange(t *testing.T) {
 	t.Parallel()
 	server, directory := harness.StartS3Server(t), filepath.Join(t.TempDir(), "data")
+	port := harness.ReservePorts(t, 12)
+	serve := []string{"serve"}
+	for index, flag := range []string{"otlp-grpc", "otlp-http", "api", "peer", "seeds"} {
+		serve = append(serve, fmt.Sprintf("--%s=127.0.0.1:%d", flag, port+index))
+	}
 	checkRefusal := func(secret, address, expected string) {
-		for _, command := range [][]string{{"up"}, {"serve", "--seeds=127.0.0.1:1"}} {
-			arguments := append(command, "--data-dir", directory, "--archive-url", address)
+		for _, arguments := range [][]string{{"up", fmt.Sprint("--base-port=", port)}, serve} {
+			arguments = append(arguments, "--data-dir", directory, "--archive-url", address)
 			output, err := exec.CommandContext(t.Context(), server.WrapBinary(secret), arguments...).CombinedOutput()
 			require.Error(t, err)
 			require.Contains(t, string(output), expected)

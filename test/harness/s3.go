@@ -35,14 +35,15 @@ type S3Server struct {
 	// Delay, a time.Duration, precedes each request. IsFailing answers each with 503.
 	Delay     atomic.Int64
 	IsFailing atomic.Bool
+	// Endpoint is the URL of the proxy.
+	Endpoint string
 	// Client bypasses the proxy.
 	Client *minio.Client
 
-	t        testing.TB
-	argv     []string
-	logFile  string
-	endpoint string
-	process  *localcluster.Process
+	t       testing.TB
+	argv    []string
+	logFile string
+	process *localcluster.Process
 }
 
 // StartS3Server returns a server that has S3Bucket. It skips the test unless the program weed is in PATH.
@@ -66,7 +67,9 @@ func StartS3Server(t testing.TB) *S3Server {
 			fmt.Sprintf("-%s.port.grpc=%d", service, firstPort+2*index+1))
 	}
 	address := fmt.Sprint("127.0.0.1:", firstPort)
-	s.Client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(S3KeyID, S3Secret, ""), MaxRetries: 1})
+	s.Client, err = minio.New(address, &minio.Options{
+		Creds: credentials.NewStaticV4(S3KeyID, S3Secret, ""), MaxRetries: 1,
+	})
 	require.NoError(t, err)
 	s.startProxy(address)
 	t.Cleanup(s.Kill)
@@ -94,7 +97,7 @@ func (s *S3Server) startProxy(address string) {
 		proxy.ServeHTTP(writer, request)
 	}))
 	s.t.Cleanup(server.Close)
-	s.endpoint = server.URL
+	s.Endpoint = server.URL
 }
 
 // Start runs the server on its earlier data, without waiting for it.
@@ -116,9 +119,11 @@ func (s *S3Server) Kill() {
 func (s *S3Server) WrapBinary(secret string) string {
 	path := filepath.Join(s.t.TempDir(), "flowdedup")
 	const script = `printf '#!/bin/sh\nexec env %s "%s" "$@"\n' "$1" "$2" >"$3" && chmod +x "$3"`
-	variables := fmt.Sprintf("AWS_ENDPOINT_URL=%s AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_SESSION_TOKEN= AWS_REGION=",
-		s.endpoint, S3KeyID, secret)
+	variables := fmt.Sprintf(
+		"AWS_ENDPOINT_URL=%s AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s AWS_SESSION_TOKEN= AWS_REGION=",
+		s.Endpoint, S3KeyID, secret)
 	// A file that this process writes can be busy when it is executed, because concurrent forks inherit it.
-	require.NoError(s.t, exec.CommandContext(s.t.Context(), "sh", "-c", script, "sh", variables, GetBinary(s.t), path).Run())
+	command := exec.CommandContext(s.t.Context(), "sh", "-c", script, "sh", variables, GetBinary(s.t), path)
+	require.NoError(s.t, command.Run())
 	return path
 }

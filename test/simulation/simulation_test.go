@@ -123,7 +123,8 @@ func TestArchiveSeeds(t *testing.T) {
 	program := buildSimulator(t)
 	program.faults = "archive"
 	runSeeds(t, program, *firstSeed, (*seedCount+3)/4, func(result runResult) bool {
-		t.Logf("seed %d: %s", result.seed, regexp.MustCompile(`msg=archive .*|ArchivedTraces:\d+`).FindAll(result.history, -1))
+		summary := regexp.MustCompile(`msg=archive .*|ArchivedTraces:\d+`).FindAll(result.history, -1)
+		t.Logf("seed %d: %s", result.seed, summary)
 		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
 		return true
 	})
