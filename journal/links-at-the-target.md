@@ -24,7 +24,7 @@ literals with zstd, which costs more and was not measured. Only a log in which a
 
 | Change | Reason | Gain |
 |---|---|---|
-| A lookup takes up to 21,000 links instead of 8,192, and the second batch of groups is sized from earlier traversals | Each lookup waits for the slowest owner. A step made about 15 in sequence, and a bucket's first step about 100. With the observed p99 of 2 s, that alone explains a backlog on idle machines. This is a guess. | Calculated: a third fewer round trips |
+| The second batch of groups is sized from earlier traversals. A lookup also took 21,000 links instead of 8,192, which was undone: behind a hub, a traversal then held over 65,536 entries. | Each lookup waits for the slowest owner. A step made about 15 in sequence, and a bucket's first step about 100. With the observed p99 of 2 s, that alone explains a backlog on idle machines. This is a guess. | Calculated for both: a third fewer round trips |
 | Shards align their fetches until the next step is due, not only for three intervals | Under contention they drifted apart, and read each request five times instead of under two | Not timed |
 | The cache has one entry for a trace's windows and links, and the owners prefetch their tables | 12 map operations for each trace, and two cache misses | 4% with two consumer groups, which is within the noise; 0.9 µs a member in a profile |
 | The filter is built in steps, and may take the shard's part of a sixteenth of the node's memory | It stopped at 16 million IDs, and a build stopped the worker | Not timed |

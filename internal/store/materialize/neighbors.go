@@ -13,7 +13,7 @@ import (
 )
 
 // maxBatchLinks limits the links that one lookup resolves.
-const maxBatchLinks = 32 << 10
+const maxBatchLinks = 8192
 
 // getEdgeLimit returns the number of links that are admitted together. Their traces take a third of a plan, so that all
 // groups of a hub share it. Otherwise each group would fill a plan of its own with the same traces.
