@@ -18,7 +18,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/assembly/checkpoint"
-	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
@@ -46,7 +45,6 @@ type periodicLoad struct {
 	// In the trace ID of each run, byte 1 is the number of periods since its trace began.
 	template, current [loadPeriod][]stream.Slice
 	spansPerEpoch     float64
-	labels            map[uint64]bool
 }
 
 func newPeriodicLoad(config loadConfig) *periodicLoad {
@@ -56,7 +54,7 @@ func newPeriodicLoad(config loadConfig) *periodicLoad {
 		Window: 30 * time.Second, Lookback: config.lookback, Bucket: 10 * time.Minute, EpochLength: time.Second,
 		ReportInterval: 5 * time.Second, PartitionCount: 1, ShardCount: 16,
 	})
-	load := &periodicLoad{settings: h.settings, labels: map[uint64]bool{}}
+	load := &periodicLoad{settings: h.settings}
 	for number := range config.tracesPerSecond * loadPeriod {
 		flow, idFactor := rand.New(rand.NewPCG(flows.Uint64(), 3)), random.Uint64()|1
 		spans := make([]summary.Span, 1+flow.IntN(25)/2)
@@ -64,7 +62,6 @@ func newPeriodicLoad(config loadConfig) *periodicLoad {
 			parent := uint64(min(index, 1+flow.IntN(index+1)))
 			spans[index] = summary.Span{ID: uint64(index+1) * idFactor, ParentID: parent * idFactor, Label: flow.Uint64()}
 			spans[index].Class = summary.Class(summary.ServerKind + index%2)
-			load.labels[spans[index].Label] = true
 		}
 		load.spansPerEpoch += float64(len(spans)) / loadPeriod
 		for start := random.IntN(1000 * loadPeriod); len(spans) > 0; {
@@ -113,15 +110,14 @@ func startStore(t testing.TB, settings model.Settings, disk vfs.FS, directory st
 	return store
 }
 
-// benchmarkSource names every label at once.
-type benchmarkSource struct {
-	testCluster
-	labels map[uint64]bool
-}
+// benchmarkSource names each label like newPeriodicLoad.
+type benchmarkSource struct{ testCluster }
 
-func (s *benchmarkSource) VisitNames(_ context.Context, _ []traffic.Example, visit func(traffic.SpanName)) error {
-	for label := range s.labels {
-		visit(traffic.SpanName{Label: label, Service: fmt.Sprint(label % 1400), Name: "operation"})
+func (s *benchmarkSource) VisitNames(
+	_ context.Context, spans []stream.SpanLocation, _ *model.IdentityRules, visit func(int, []byte, []byte),
+) error {
+	for index, span := range spans {
+		visit(index, fmt.Append(nil, span.Label%1400), []byte("operation"))
 	}
 	return nil
 }
@@ -159,7 +155,7 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 		plan.outputs = append(plan.outputs, outputs...)
 	}
 	for shard := 0; shard < n.load.settings.ShardCount && len(plan.outputs) > 0; shard++ {
-		source := &benchmarkSource{testCluster{state: &state.State{Settings: n.load.settings}}, n.load.labels}
+		source := &benchmarkSource{testCluster{state: &state.State{Settings: n.load.settings}}}
 		service := &Service{settings: n.load.settings, config: Config{View: source, Indexes: source}}
 		combiner := reporter{Service: service, shard: model.Shard(shard)}
 		_, err := combiner.buildReport(b.Context(), plan)

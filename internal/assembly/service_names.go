@@ -37,12 +37,15 @@ func (c *nameCache) addService(service summary.Service) {
 	c.names[service.Hash] = service.Name
 }
 
-// listLateCounts returns the counts of services with their names, in the order of their hashes. It reads each index at
-// most once, whatever the cache holds. A name is empty if its index has been released, which means that every shard
-// has already applied another owner's report.
+// listLateCounts returns the counts of services with their names, in the order of their hashes. The report's traffic
+// has read most of those. It reads each index at most once, whatever the cache holds. A name is empty if its index has
+// been released, which means that every shard has already applied another owner's report.
 func (s *Service) listLateCounts(
 	ctx context.Context, services map[summary.ServiceHash]*lateService,
 ) (counts []model.LateCount, _ error) {
+	s.mutex.Lock()
+	series := s.series
+	s.mutex.Unlock()
 	names := map[summary.ServiceHash]string{otherServicesHash: model.OtherServices}
 	unlisted := map[indexKey][]summary.ServiceHash{}
 	for hash, service := range services {
@@ -52,6 +55,9 @@ func (s *Service) listLateCounts(
 		s.config.Gate.YieldToRequests()
 		service := services[hash]
 		name, isKnown := names[hash]
+		if !isKnown {
+			name, isKnown = series.FindServiceName(hash)
+		}
 		if !isKnown {
 			name, isKnown = s.serviceNames.findName(hash)
 		}

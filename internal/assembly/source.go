@@ -3,10 +3,8 @@ package assembly
 import (
 	"context"
 
-	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream"
 )
 
@@ -16,8 +14,10 @@ type IndexSource interface {
 	ListServices(
 		ctx context.Context, id model.StreamID, epoch model.Epoch, hashes []summary.ServiceHash,
 	) ([]summary.Service, error)
-	// VisitNames is a traffic.NameReader with the errors of stream.Service.FetchTraces.
-	VisitNames(ctx context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error
+	VisitNames(
+		ctx context.Context, spans []stream.SpanLocation, rules *model.IdentityRules,
+		visit func(index int, service, name []byte),
+	) error
 }
 
 // Indexes has the contracts of the methods of stream.Indexes.
@@ -28,14 +28,9 @@ type Indexes interface {
 }
 
 // NewStreamSource returns an IndexSource that reads from streams.
-func NewStreamSource(streams *stream.Service, gate *priority.Gate) IndexSource {
-	return streamSource{streams, gate}
-}
+func NewStreamSource(streams *stream.Service) IndexSource { return streamSource{streams} }
 
-type streamSource struct {
-	*stream.Service
-	gate *priority.Gate
-}
+type streamSource struct{ *stream.Service }
 
 func (s streamSource) ReadIndexes(
 	ctx context.Context, first, last model.Epoch, partitions []model.Partition,

@@ -1,13 +1,9 @@
 package assembly
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 
 	"flowdedup/internal/assembly/traffic"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -17,9 +13,6 @@ const (
 	// The table of series may take one seriesMemoryDivisor-th of Config.MemoryBudget, and has room for minSeriesLimit.
 	seriesMemoryDivisor = 8
 	minSeriesLimit      = 1 << 15
-	// A read of names fetches up to maxExamplesPerRead examples and maxExampleBytes, or one example of any size.
-	maxExamplesPerRead = 16 << 10
-	maxExampleBytes    = 64 << 20
 )
 
 // getSeriesLimit takes Config.MemoryBudget.
@@ -65,41 +58,27 @@ func (w *workspace) beginLateTraffic(input *epochInput, runs []indexedRun) {
 }
 
 // readSpanNames is a traffic.NameReader.
-func (s *Service) readSpanNames(ctx context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error {
-	watermark := s.config.View.GetState().GetBodyWatermark()
-	examples = slices.DeleteFunc(examples,
-		func(example traffic.Example) bool { return example.Position.Epoch < watermark })
-	// A holder reads a request once for each call.
-	slices.SortFunc(examples, func(a, b traffic.Example) int {
-		return cmp.Or(cmp.Compare(a.Position.Epoch, b.Position.Epoch), cmp.Compare(a.Position.Ordinal, b.Position.Ordinal))
-	})
-	for count := maxExamplesPerRead; len(examples) > 0; {
-		batch := examples[:min(count, len(examples))]
-		switch err := s.config.Indexes.VisitNames(ctx, batch, visit); {
-		case errors.Is(err, stream.ErrTooLarge) && len(batch) > 1:
-			count = len(batch) / 2
-		case err != nil:
+func (s *Service) readSpanNames(
+	ctx context.Context, examples []traffic.Example, visit func(index int, service, name []byte),
+) error {
+	watermark, indexesByRules := s.config.View.GetState().GetBodyWatermark(), map[*model.IdentityRules][]int{}
+	for index, example := range examples {
+		if example.Position.Epoch >= watermark {
+			indexesByRules[example.Rules] = append(indexesByRules[example.Rules], index)
+		}
+	}
+	for rules, indexes := range indexesByRules {
+		spans := make([]stream.SpanLocation, 0, len(indexes))
+		for _, index := range indexes {
+			source := &examples[index]
+			spans = append(spans, stream.SpanLocation{
+				TraceID: source.TraceID, Position: source.Position, Service: source.Service, Label: source.Label,
+			})
+		}
+		visitSpan := func(index int, service, name []byte) { visit(indexes[index], service, name) }
+		if err := s.config.Indexes.VisitNames(ctx, spans, rules, visitSpan); err != nil {
 			return err
-		default:
-			examples, count = examples[len(batch):], min(2*count, maxExamplesPerRead)
 		}
 	}
 	return nil
-}
-
-func (s streamSource) VisitNames(ctx context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error {
-	locations := make([]stream.TraceLocation, len(examples))
-	for index, example := range examples {
-		locations[index] = stream.TraceLocation{ID: example.TraceID, Positions: []model.Position{example.Position}}
-	}
-	traces, err := s.FetchTraces(ctx, locations, maxExampleBytes)
-	defer stream.ReleaseTraces(traces)
-	var describer otlp.Describer
-	for index := 0; index < len(traces) && err == nil; index++ {
-		s.gate.YieldToRequests()
-		err = describer.VisitSpans(traces[index].Fragments[0], examples[index].Rules, func(span *otlp.SpanDescription) {
-			visit(traffic.SpanName{Label: span.Label, Service: span.Service, Name: span.Operation})
-		})
-	}
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -85,34 +86,49 @@ func (t *intervalTotals) expectTrace(h *history, spans []summary.Span) {
 	}
 }
 
-func (c *testCluster) VisitNames(_ context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error {
-	if len(examples) > 20 {
-		return stream.ErrTooLarge
-	}
-	h := c.history
-	for _, example := range examples {
-		if example.Position.Epoch < c.GetState().GetBodyWatermark() {
+func (c *testCluster) VisitNames(
+	_ context.Context, spans []stream.SpanLocation, rules *model.IdentityRules, visit func(int, []byte, []byte),
+) error {
+	services, isRead := map[stream.SpanLocation]string{}, map[stream.SpanLocation]bool{}
+	for index, span := range spans {
+		if span.Position.Epoch < c.GetState().GetBodyWatermark() {
 			return stream.ErrReleased
 		}
-		first := sort.Search(len(h.deliveries), func(index int) bool {
-			position := h.deliveries[index].position
-			return position.Epoch > example.Position.Epoch ||
-				position.Epoch == example.Position.Epoch && position.Ordinal >= example.Position.Ordinal
-		})
-		for _, d := range h.deliveries[first:] {
-			if d.arrival != h.deliveries[first].arrival {
-				break
-			}
-			for index := 0; index < len(d.spans) && d.id == example.TraceID && d.position == example.Position; index++ {
-				label := d.spans[index].Label
-				if example.Rules != h.identity.GetEpochRules(h.settings, d.position.Epoch).Current {
-					label = d.spans[index].PreviousLabel
-				}
-				visit(traffic.SpanName{Label: label, Service: d.service, Name: formatSpanName(label)})
-			}
+		if fragment := (stream.SpanLocation{TraceID: span.TraceID, Position: span.Position}); !isRead[fragment] {
+			isRead[fragment] = true
+			c.history.addServiceNames(services, fragment, rules)
+		}
+		if service, isFound := services[span]; isFound {
+			visit(index, []byte(service), []byte(formatSpanName(span.Label)))
 		}
 	}
 	return nil
+}
+
+// addServiceNames adds the spans that one trace has in one request to services.
+func (h *history) addServiceNames(
+	services map[stream.SpanLocation]string, fragment stream.SpanLocation, rules *model.IdentityRules,
+) {
+	first := sort.Search(len(h.deliveries), func(index int) bool {
+		position := h.deliveries[index].position
+		return position.Epoch > fragment.Position.Epoch ||
+			position.Epoch == fragment.Position.Epoch && position.Ordinal >= fragment.Position.Ordinal
+	})
+	for _, d := range h.deliveries[first:] {
+		if d.arrival != h.deliveries[first].arrival {
+			break
+		}
+		for index := 0; index < len(d.spans) && d.id == fragment.TraceID && d.position == fragment.Position; index++ {
+			span := fragment
+			span.Service, span.Label = summary.NewService(d.service).Hash, d.spans[index].Label
+			if rules != h.identity.GetEpochRules(h.settings, d.position.Epoch).Current {
+				span.Label = d.spans[index].PreviousLabel
+			}
+			services[span] = d.service
+			span.Label = 0
+			services[span] = d.service
+		}
+	}
 }
 
 // checkTraffic requires that the shard has, or gets, the names of each series of report.
@@ -124,4 +140,24 @@ func (c *testCluster) checkTraffic(shard model.Shard, report *model.Report) {
 		namedShard, isNamed := c.seriesShards[key]
 		assert.True(c.t, isNamed && namedShard == shard, "series %x has no names on shard %d", key, shard)
 	}))
+}
+
+func TestLateServicesHaveTheNamesOfTheirTraffic(t *testing.T) {
+	h, id := newHistory(newTestSettings()), newTraceID(1)
+	h.addRoot(id, h.settings.Origin)
+	h.addRoot(id, h.settings.Origin.Add(h.settings.Window))
+	h.deliveries[1].service = "slow"
+	h.buildIndexes()
+	runCluster(t, h, func(t *testing.T, c *testCluster) {
+		c.startNode("a", defaultMaxOutputSize)
+		c.closeWindows(h.getEnd())
+		var names []string
+		for _, report := range slices.Concat(c.applied...) {
+			for _, late := range report.Late {
+				names = append(names, late.Service)
+			}
+		}
+		assert.Equal(t, []string{"slow"}, names)
+		assert.Zero(t, c.listingCount.Load())
+	})
 }

@@ -81,7 +81,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	n.queries.SetClients(clients)
 	if p.assembler, err = assembly.New(assembly.Config{
 		Disk: n.Host.Disk, Directory: n.getPath("checkpoints"), Node: n.ID, View: n.metadata, Gate: n.Gate,
-		Indexes: assembly.NewStreamSource(p.streams, n.Gate), Registry: clients.Registry, Transport: n.transport,
+		Indexes: assembly.NewStreamSource(p.streams), Registry: clients.Registry, Transport: n.transport,
 		MemoryBudget: getAssemblyBudget(n.MemoryBudget), CheckSpace: p.disk.checkReplicaSpace,
 		Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {

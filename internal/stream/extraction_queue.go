@@ -40,6 +40,10 @@ type subscription struct {
 	from, to int
 }
 
+func (s *subscription) isNeeded() bool {
+	return s.from < s.to && !s.call.isFull() && (s.call.consumer == nil || s.call.consumer.needsFragments(s.from, s.to))
+}
+
 // listOrdinals returns the distinct ordinals of the subscriptions, in ascending order.
 func (e *extraction) listOrdinals() (ordinals []uint32) {
 	for _, subscribed := range e.subscriptions {

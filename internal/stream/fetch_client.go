@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -74,8 +75,6 @@ func (s *Service) fetchFragments(
 	ctx context.Context, locations []TraceLocation, read *fragmentRead,
 ) ([]FetchedTrace, error) {
 	traces := make([]FetchedTrace, len(locations))
-	read.transport, read.pending = s.config.Transport, map[model.StreamID][]pendingFragment{}
-	var lastStreamID model.StreamID
 	for traceIndex, location := range locations {
 		trace := &traces[traceIndex]
 		count := len(location.Positions)
@@ -83,18 +82,10 @@ func (s *Service) fetchFragments(
 		trace.Fragments, trace.Tables = results[:count:count], results[count:]
 		for index, position := range location.Positions {
 			key := fragmentKey{Position: position, ID: location.ID}
-			pending := pendingFragment{key, &trace.Fragments[index], &trace.Tables[index]}
-			read.pending[key.Stream] = append(read.pending[key.Stream], pending)
-			read.fragmentCount++
-			lastStreamID = max(lastStreamID, position.Stream)
+			read.addPending(pendingFragment{key: key, result: &trace.Fragments[index], table: &trace.Tables[index]})
 		}
 	}
-	// A stream that this node's metadata does not have yet must not be taken for a lost one.
-	s.repeatOnChange(ctx, maxReadRetryDelay, func(state *state.State) bool { return state.LastStreamID < lastStreamID })
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	if err := s.runRead(ctx, read); err != nil {
+	if err := s.runFragmentRead(ctx, read); err != nil {
 		return nil, err
 	}
 	for index, trace := range traces {
@@ -104,10 +95,30 @@ func (s *Service) fetchFragments(
 	return traces, nil
 }
 
+func (s *Service) runFragmentRead(ctx context.Context, read *fragmentRead) error {
+	read.transport = s.config.Transport
+	// A stream that this node's metadata does not have yet must not be taken for a lost one.
+	isBehind := func(state *state.State) bool { return state.LastStreamID < read.lastStreamID }
+	s.repeatOnChange(ctx, maxReadRetryDelay, isBehind)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.runRead(ctx, read)
+}
+
 type pendingFragment struct {
 	key fragmentKey
-	// result is nil until a holder has answered.
+	// result is nil until a holder has answered. A read of names has a subject, and no table.
 	result, table *[]byte
+	subject       uint64
+}
+
+// comparePending makes the names of one fragment adjacent.
+func comparePending(a, b pendingFragment) int {
+	if order := comparePosition(&a.key, &b.key); order != 0 {
+		return order
+	}
+	return a.key.ID.Compare(b.key.ID)
 }
 
 type fragmentRead struct {
@@ -115,12 +126,30 @@ type fragmentRead struct {
 	pending       map[model.StreamID][]pendingFragment
 	maxSize       int
 	fragmentCount int
-	isForClient   bool
-	isCompact     bool
-	isTooLarge    atomic.Bool
+	lastStreamID  model.StreamID
+	// nameRules, unless nil, selects readNamesMethod.
+	nameRules   *model.IdentityRules
+	isForClient bool
+	isCompact   bool
+	isTooLarge  atomic.Bool
 
 	mutex   sync.Mutex
 	buffers [][]byte
+}
+
+func (r *fragmentRead) addPending(fragment pendingFragment) {
+	if r.pending == nil {
+		r.pending = map[model.StreamID][]pendingFragment{}
+	}
+	id := fragment.key.Stream
+	r.pending[id] = append(r.pending[id], fragment)
+	r.fragmentCount, r.lastStreamID = r.fragmentCount+1, max(r.lastStreamID, id)
+}
+
+func (r *fragmentRead) releaseBuffers() {
+	for _, buffer := range r.buffers {
+		bufferpool.Put(buffer)
+	}
 }
 
 // getSizeShare returns the size limit for fragmentCount fragments from streamCount streams.
@@ -159,7 +188,7 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, peer transport.Peer, 
 	for _, id := range streams {
 		fragments = append(fragments, r.pending[id]...)
 	}
-	slices.SortFunc(fragments, func(a, b pendingFragment) int { return comparePosition(&a.key, &b.key) })
+	slices.SortFunc(fragments, comparePending)
 	remainingSize := r.getSizeShare(len(streams), len(fragments))
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
 		for isPartial := true; isPartial && len(chunk) > 0 && !r.isTooLarge.Load(); {
@@ -178,14 +207,7 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, peer transport.Peer, 
 func (r *fragmentRead) readFragments(
 	ctx context.Context, peer transport.Peer, fragments []pendingFragment, remainingSize *int,
 ) (isPartial bool, err error) {
-	keys := bufferpool.Get(len(fragments) * fragmentKeySize)[:0]
-	defer bufferpool.Put(keys)
-	for index := range fragments {
-		keys = appendFragmentKey(keys, &fragments[index].key)
-	}
-	request := &extractRequest{MaxSize: max(*remainingSize, 1), IsForClient: r.isForClient, IsCompact: r.isCompact}
-	request.Parts = [][]byte{keys}
-	response, err := extractMethod.Call(ctx, r.transport, peer, request)
+	response, err := r.requestFragments(ctx, peer, fragments, max(*remainingSize, 1))
 	if err != nil {
 		return false, err
 	}
@@ -198,7 +220,31 @@ func (r *fragmentRead) readFragments(
 	}
 	tableStart := len(data) - min(max(response.TableSize, 0), len(data))
 	err = visitFragments(data[:tableStart], len(fragments), func(index int, fragment []byte) {
-		*fragments[index].result, *fragments[index].table = fragment, data[tableStart:]
+		*fragments[index].result = fragment
+		if r.nameRules == nil {
+			*fragments[index].table = data[tableStart:]
+		}
 	})
 	return response.IsPartial, err
+}
+
+func (r *fragmentRead) requestFragments(
+	ctx context.Context, peer transport.Peer, fragments []pendingFragment, maxSize int,
+) (*extractResponse, error) {
+	keys := bufferpool.Get(len(fragments) * (fragmentKeySize + subjectSize))[:0]
+	defer bufferpool.Put(keys)
+	for index := range fragments {
+		keys = appendFragmentKey(keys, &fragments[index].key)
+	}
+	if r.nameRules == nil {
+		request := &extractRequest{MaxSize: maxSize, IsForClient: r.isForClient, IsCompact: r.isCompact}
+		request.Parts = [][]byte{keys}
+		return extractMethod.Call(ctx, r.transport, peer, request)
+	}
+	for index := range fragments {
+		keys = binary.LittleEndian.AppendUint64(keys, fragments[index].subject)
+	}
+	request := &readNamesRequest{Rules: *r.nameRules}
+	request.Parts = [][]byte{keys}
+	return readNamesMethod.Call(ctx, r.transport, peer, request)
 }

@@ -27,7 +27,15 @@ const (
 	responsePartSize = 256 << 10
 )
 
-// extractCall is one call of extractMethod.
+// fragmentConsumer uses fragments on their holder. Its arguments are indexes in extractCall.keys.
+type fragmentConsumer interface {
+	// needsFragments is false if none of the keys in [from, to) has to be read any longer.
+	needsFragments(from, to int) bool
+	// consumeFragment is not called concurrently.
+	consumeFragment(index int, fragment []byte)
+}
+
+// extractCall is one call of extractMethod or readNamesMethod.
 type extractCall struct {
 	keys        []fragmentKey
 	isCompact   bool
@@ -38,6 +46,8 @@ type extractCall struct {
 	sizeLimit int
 	deadline  time.Time
 
+	// consumer, unless nil, gets each fragment instead of parts.
+	consumer fragmentConsumer
 	// table has the entries of the compact fragments.
 	table compact.Table
 
@@ -51,7 +61,10 @@ type extractCall struct {
 func (c *extractCall) addFragment(index int, fragment []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.size < c.sizeLimit {
+	if c.consumer != nil {
+		c.consumer.consumeFragment(index, fragment)
+		c.size += fragmentHeaderSize + len(fragment)
+	} else if c.size < c.sizeLimit {
 		size, last := fragmentHeaderSize+len(fragment), len(c.parts)-1
 		if last < 0 || cap(c.parts[last])-len(c.parts[last]) < size {
 			c.parts, last = append(c.parts, bufferpool.Get(max(size, responsePartSize))[:0]), last+1
@@ -78,17 +91,7 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 		keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, deadline: time.Now().Add(maxExtractionTime),
 		isCompact: request.IsCompact,
 	}
-	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords && !request.IsForClient {
-		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
-	}
-	var workers sync.WaitGroup
-	for range min(len(call.extractions), extractionsPerCall) {
-		workers.Go(func() { s.runExtractions(ctx, call) })
-	}
-	workers.Wait()
-	for _, started := range s.extractions.cancelSubscriptions(call) {
-		<-started.done
-	}
+	s.extractFragments(ctx, call, !request.IsForClient)
 	if call.size > request.MaxSize {
 		return &extractResponse{IsTooLarge: true}, nil
 	}
@@ -139,6 +142,22 @@ func (s *Service) subscribeToLog(directory *epochlog.Directory, keys subscriptio
 	}
 }
 
+// extractFragments returns when call is full or has all its fragments, and no extraction refers to it. mayWait allows
+// the wait for other calls.
+func (s *Service) extractFragments(ctx context.Context, call *extractCall, mayWait bool) {
+	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords && mayWait {
+		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
+	}
+	var workers sync.WaitGroup
+	for range min(len(call.extractions), extractionsPerCall) {
+		workers.Go(func() { s.runExtractions(ctx, call) })
+	}
+	workers.Wait()
+	for _, started := range s.extractions.cancelSubscriptions(call) {
+		<-started.done
+	}
+}
+
 // runExtractions runs those of call's extractions that no other goroutine has started, until call is full.
 func (s *Service) runExtractions(ctx context.Context, call *extractCall) {
 	for ctx.Err() == nil && !call.isFull() {
@@ -172,7 +191,7 @@ func (s *Service) runExtraction(e *extraction) {
 	for ordinals := e.listOrdinals(); len(ordinals) > 0; ordinals = ordinals[1:] {
 		ids, *receivers = ids[:0], fragmentReceivers{subscriptions: receivers.subscriptions[:0]}
 		for index := range e.subscriptions {
-			if taken := e.subscriptions[index].takeRequest(ordinals[0]); taken.from < taken.to && !taken.call.isFull() {
+			if taken := e.subscriptions[index].takeRequest(ordinals[0]); taken.isNeeded() {
 				receivers.subscriptions = append(receivers.subscriptions, taken)
 				for _, key := range taken.call.keys[taken.from:taken.to] {
 					ids = append(ids, key.ID)

@@ -98,6 +98,7 @@ type Service struct {
 	derivations  singleflight.Group
 	extractions  *extractionQueue
 	dictionaries otlp.Dictionaries
+	names        atomic.Pointer[nameCache]
 	// serviceListings and listingSlot belong to handleListServices.
 	serviceListings singleflight.Group
 	listingSlot     chan struct{}
@@ -140,6 +141,7 @@ func New(config Config) (*Service, error) {
 	relayRunsMethod.Handle(config.Transport, s.handleRelayRuns)
 	listServicesMethod.Handle(config.Transport, s.handleListServices)
 	extractMethod.Handle(config.Transport, s.handleExtract)
+	readNamesMethod.Handle(config.Transport, s.handleReadNames)
 	copyMethod.Handle(config.Transport, s.handleCopy)
 	return s, nil
 }

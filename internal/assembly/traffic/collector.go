@@ -141,6 +141,7 @@ func (c *Collector) resolveMisses(lookups []lookup) {
 		found := table.findOrAddSeries(lookups[index].id)
 		if lookups[index].reference = found.reference; !found.isNamed {
 			example := c.locate(lookups[index].origin)
+			example.setSeries(&table.shards[found.shard][found.index].seriesID)
 			if known, isKnown := table.examples[found.hash]; !isKnown || example.Position.Epoch > known.Position.Epoch {
 				table.examples[found.hash] = example
 			}

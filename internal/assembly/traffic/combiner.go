@@ -85,6 +85,7 @@ func (c *Combiner) moveCounts(report *model.TrafficReport, table *Table, totals 
 		key := source.key
 		if key == 0 || c.From.Sub(source.sentAt) >= NameLifetime {
 			series, isFinal := table.describeEntry(source)
+			series.dropPartialCharacters()
 			start := len(report.Series)
 			report.Series = AppendSeries(report.Series, &series)
 			key = hashSeries(report.Series[start:])

@@ -2,32 +2,44 @@ package traffic
 
 import (
 	"context"
-	"maps"
-	"strings"
 
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 )
 
-// maxNameSize is the number of bytes of a span name that a series keeps.
-const maxNameSize = 256
-
-// Example locates the spans of one trace in one request.
+// Example locates a span of a series.
 type Example struct {
 	TraceID  model.TraceID
 	Position model.Position
-	// Rules are those of the labels.
+	// The Table sets Service and Label. Label is zero if the series has no span name.
+	Service summary.ServiceHash
+	Label   uint64
+	// Rules are those of the label.
 	Rules *model.IdentityRules
 }
 
-// SpanName is what the logs tell of a label.
-type SpanName struct {
-	Label         uint64
-	Service, Name string
+// NameReader calls visit with the index and the names of each of examples, except those that are lost or released.
+type NameReader func(ctx context.Context, examples []Example, visit func(index int, service, name []byte)) error
+
+// hasSpanName is false for a series that stands for several span names.
+func (id *seriesID) hasSpanName() bool {
+	return id.subject != overflowSubject && id.subject != model.IgnoredLabel
 }
 
-// NameReader calls visit for each span of examples, except those that are lost or released.
-type NameReader func(ctx context.Context, examples []Example, visit func(SpanName)) error
+func (e *Example) setSeries(id *seriesID) {
+	e.Service = id.service
+	if id.hasSpanName() {
+		e.Label = id.subject
+	}
+}
+
+// FindServiceName returns the name of a service, if a report has read it.
+func (t *Table) FindServiceName(hash summary.ServiceHash) (name string, isNamed bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	known := t.services[hash]
+	return known.name, known.isNamed
+}
 
 // readNames gives their names to the series that Collectors have added so far. A series whose example cannot be read
 // counts as overflow until it occurs again.
@@ -38,52 +50,49 @@ func (t *Table) readNames(ctx context.Context, read NameReader) error {
 		return ctx.Err()
 	}
 	defer func() { <-t.naming }()
-	requested, examples := t.listExamples()
+	hashes, examples := t.listExamples()
 	if len(examples) == 0 {
 		return nil
 	}
-	names, services := make(map[uint64]string, len(requested)), map[string]bool{}
-	err := read(ctx, examples, func(span SpanName) {
-		names[span.Label], services[span.Service] = span.Name[:min(len(span.Name), maxNameSize)], true
-	})
+	err := read(ctx, examples, func(index int, service, name []byte) { t.setNames(hashes[index], service, name) })
 	if err == nil {
-		t.setNames(requested, names, services)
+		t.removeExamples(hashes, examples)
 	}
 	return err
 }
 
-// listExamples returns a copy of t.examples, and its distinct values.
-func (t *Table) listExamples() (requested map[uint64]Example, distinct []Example) {
+// listExamples returns the keys and the values of t.examples.
+func (t *Table) listExamples() (hashes []uint64, examples []Example) {
 	t.mutex.RLock()
-	requested = maps.Clone(t.examples)
-	t.mutex.RUnlock()
-	isListed := map[Example]bool{}
-	for _, example := range requested {
-		if !isListed[example] {
-			isListed[example], distinct = true, append(distinct, example)
-		}
+	defer t.mutex.RUnlock()
+	hashes, examples = make([]uint64, 0, len(t.examples)), make([]Example, 0, len(t.examples))
+	for hash, example := range t.examples {
+		hashes, examples = append(hashes, hash), append(examples, example)
 	}
-	return requested, distinct
+	return hashes, examples
 }
 
-func (t *Table) setNames(requested map[uint64]Example, names map[uint64]string, services map[string]bool) {
+func (t *Table) setNames(hash uint64, serviceName, spanName []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for name := range services {
-		described := summary.NewTruncatedService([]byte(name))
-		if known, isUsed := t.services[described.Hash]; isUsed && !known.isNamed {
-			t.services[described.Hash] = service{true, copyName(described.Name), known.seriesCount}
-		}
+	found := t.findSlot(hash)
+	named := &t.shards[found.shard][found.index]
+	if known := t.services[named.service]; !known.isNamed {
+		t.services[named.service] = service{true, string(serviceName), known.seriesCount}
 	}
-	for hash, example := range requested {
-		found := t.findSlot(hash)
-		named := &t.shards[found.shard][found.index]
-		name, isFound := names[named.subject]
-		if isFound {
-			named.name = t.addName(strings.ToValidUTF8(name, ""))
-		}
-		found.isNamed = isFound || named.subject == overflowSubject && t.services[named.service].isNamed
-		if found.isNamed || t.examples[hash] == example {
+	if named.hasSpanName() {
+		named.name = t.addName(string(spanName))
+	}
+	found.isNamed = true
+	delete(t.examples, hash)
+}
+
+// removeExamples removes the results of listExamples that could not be read, unless newer ones have replaced them.
+func (t *Table) removeExamples(hashes []uint64, examples []Example) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, hash := range hashes {
+		if t.examples[hash] == examples[index] {
 			delete(t.examples, hash)
 		}
 	}
@@ -91,6 +100,3 @@ func (t *Table) setNames(requested map[uint64]Example, names map[uint64]string, 
 		t.examples = map[uint64]Example{} // A map keeps its memory.
 	}
 }
-
-// copyName drops the part of a character that truncation has left.
-func copyName(name string) string { return strings.Clone(strings.ToValidUTF8(name, "")) }

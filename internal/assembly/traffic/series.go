@@ -2,7 +2,7 @@
 //
 // A node's Table numbers the series that it has seen. A Collector reduces each span to such a number and a duration.
 // Those Samples stay apart for each partition and interval, until a Combiner sums those of one report. Summaries have
-// no names, so the Table reads one span of each new series from the logs.
+// no names, so the Table asks the holder of one span of each new series for them.
 //
 // A series belongs to the shard of its service. So every owner of a partition gives a shard the same spans, even if
 // their tables differ in the series for which they have room.
@@ -11,6 +11,7 @@ package traffic
 import (
 	"encoding/binary"
 	"math/bits"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -80,6 +81,11 @@ func (s *Series) GetKey() Key { return hashSeries(AppendSeries(make([]byte, 0, 1
 
 func hashSeries(encoded []byte) Key {
 	return Key(encoded[0]<<classBits|encoded[1])<<NameHashBits | Key(xxh3.Hash(encoded[2:])>>(64-NameHashBits))
+}
+
+// dropPartialCharacters makes the names of s, which may have been truncated, valid UTF-8.
+func (s *Series) dropPartialCharacters() {
+	s.Service, s.Name = strings.ToValidUTF8(s.Service, ""), strings.ToValidUTF8(s.Name, "")
 }
 
 // ListBounds returns the inclusive upper bound of each bin but the last.

@@ -26,7 +26,7 @@ type testNode struct {
 	*testing.T
 	table     *traffic.Table
 	collector traffic.Collector
-	names     []traffic.SpanName
+	names     []traffic.Series
 	now       model.Time
 	isLogLost bool
 	// known has the series that the shards have received.
@@ -52,15 +52,17 @@ func (n *testNode) addSpan(service, name string, duration time.Duration) *summar
 		Label:   uint64((&traffic.Series{Service: service, Name: name}).GetKey()),
 		Service: summary.NewTruncatedService([]byte(service)).Hash, Duration: model.EncodeSpanDuration(duration),
 	}
-	n.names = append(n.names, traffic.SpanName{Label: span.Label, Service: service, Name: name})
+	n.names = append(n.names, traffic.Series{Service: service, Name: name})
 	n.collector.AddSpan(traffic.Operation, span, int32(len(n.names)-1))
 	return span
 }
 
-func (n *testNode) readNames(_ context.Context, examples []traffic.Example, visit func(traffic.SpanName)) error {
-	for _, example := range examples {
+func (n *testNode) readNames(_ context.Context, examples []traffic.Example, visit func(int, []byte, []byte)) error {
+	for index, example := range examples {
 		if n.readCount++; !n.isLogLost {
-			visit(n.names[example.Position.Ordinal])
+			names := n.names[example.Position.Ordinal]
+			// Like a holder, it truncates both names, also within a character.
+			visit(index, []byte(names.Service)[:min(len(names.Service), 256)], []byte(names.Name)[:min(len(names.Name), 256)])
 		}
 	}
 	return nil
