@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
+	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/display"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
 )
@@ -93,5 +95,36 @@ func TestTrafficMetricsAreExactOnEveryNode(t *testing.T) {
 		c.StopNode(2)
 		response, _ := scrapeTraffic(t, c, 0, "")
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	})
+}
+
+func TestTrafficIsSummedByServiceAndChangesBecomeSeries(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		storeTraces(t, c, buildPayment(1, false))
+		postTraces(t, c, buildPayment(2, true))
+		bucket := storeTraces(t, c, buildPayment(3, true))
+
+		_, text := requestPath(t, c, "/metrics/changes")
+		require.Contains(t, text, `flowdedup_changes_flows{list="new"} 1`)
+		require.Contains(t, text, `flowdedup_changes_cause_traces{kind="error",service="pay",span_name="say \"hi\\\"\n"} 2`)
+		flow := readFlowsByName(c, bucket.Start)["call"]
+		require.Equal(t, []uint64{2, 0}, []uint64{flow.ErrorCount, *flow.RootErrorCount})
+
+		traffic := decodePath[api.Traffic](t, c, "/api/v1/traffic", "service", "pay")
+		var table strings.Builder
+		printer := display.NewPrinter(&table)
+		printer.PrintTraffic(&traffic)
+		require.NoError(t, printer.Flush())
+		for _, row := range []string{
+			`3 +2 +150ms +<=256ms +<=256ms +3 +pay`, `0 +0 +- +- +- +3 +web`, `3 +2 +150ms +<=256ms +<=256ms +server +.?say`,
+			`3 +2 +150ms +web +pay`,
+		} {
+			require.Regexp(t, "(?m)^"+row, table.String())
+		}
+		traffic = decodePath[api.Traffic](t, c, "/api/v1/traffic", "limit", "1")
+		require.Equal(t, []int{2, 1, 0}, []int{traffic.ServiceCount, len(traffic.Services), len(traffic.Edges)})
+
+		bucket = storeSpans(t, c, harness.Span{Trace: harness.NewTraceID(4), Name: "failed root", IsError: true})
+		require.Equal(t, new(uint64(1)), readFlowsByName(c, bucket.Start)["failed root"].RootErrorCount)
 	})
 }

@@ -30,6 +30,7 @@ type commandLine struct {
 	Status      statusCommand      `cmd:"" help:"Say whether the promises hold and, if not, what to do."`
 	Buckets     bucketsCommand     `cmd:"" help:"List the retained buckets."`
 	Flows       flowsCommand       `cmd:"" help:"List and search the flows of a bucket."`
+	Traffic     trafficCommand     `cmd:"" help:"Show the requests, errors and latencies of services."`
 	Search      searchCommand      `cmd:"" help:"Find stored traces by their spans' attributes."`
 	Trace       traceCommand       `cmd:"" help:"Print a trace that is stored or recent."`
 	Explain     explainCommand     `cmd:"" help:"Say what has become of a trace ID."`

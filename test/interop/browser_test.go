@@ -59,6 +59,10 @@ func TestWebPage(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{Lookback: 5 * time.Minute}), "navigation.js")
 	})
+	t.Run("traffic", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, harness.Start(t, harness.Options{}), "traffic.js")
+	})
 	t.Run("subsets", func(t *testing.T) {
 		t.Parallel()
 		runScript(t, harness.Start(t, harness.Options{}), "subsets.js")

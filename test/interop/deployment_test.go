@@ -25,7 +25,8 @@ const repositoryRoot = "../.."
 
 func TestAlertRules(t *testing.T) {
 	t.Parallel()
-	runProgram(t, repositoryRoot, nil, "promtool", "test", "rules", "deploy/prometheus/alerts_test.yaml")
+	runProgram(t, repositoryRoot, nil, "promtool", "test", "rules", "deploy/prometheus/alerts_test.yaml",
+		"deploy/prometheus/traffic_alerts_test.yaml")
 }
 
 func TestDashboardQueriesParse(t *testing.T) {
@@ -68,7 +69,8 @@ func TestSystemdConfiguration(t *testing.T) {
 func TestHelmChart(t *testing.T) {
 	t.Parallel()
 	const chart = repositoryRoot + "/deploy/helm/flowdedup"
-	const values = "--set=image=flowdedup:1,credentialsSecret=secret,adminSecret=admin"
+	const values = "--set=image=flowdedup:1,credentialsSecret=secret,adminSecret=admin," +
+		"trafficScrape.enabled=true,trafficScrape.credentialsSecret=read"
 	runProgram(t, "", nil, "helm", "lint", "--strict", chart, values)
 	runProgram(t, "", nil, "helm", "lint", "--strict", chart, "--set=image=flowdedup:1,insecure=true")
 	output, err := exec.Command("helm", "template", chart, "--set=image=flowdedup:1").CombinedOutput()
@@ -90,6 +92,8 @@ func TestHelmChart(t *testing.T) {
 	for _, expected := range []string{"path: /rolloutz", "FLOWDEDUP_SERVE_ZONE", "topologySpreadConstraints"} {
 		require.Contains(t, string(renderTemplate("statefulset.yaml")), expected)
 	}
+
+	require.Contains(t, string(renderTemplate("traffic-scrape.yaml")), "metricsPath: /metrics/traffic")
 
 	flags = regexp.MustCompile(`--\w\S+`).FindAllString(string(renderTemplate("init-job.yaml")), -1)
 	require.Contains(t, flags, "--if-not-exists")

@@ -32,6 +32,14 @@ nodeSelector: {}
 tolerations: []
 imagePullSecrets: []
 
+# ScrapeConfigs of the Prometheus Operator, which read the traffic metrics and the changes once for the cluster.
+trafficScrape:
+  enabled: false
+  # Required unless insecure is true: a Secret with the files of a client directory that has the right read.
+  credentialsSecret: ""
+  # Labels that the scrapeConfigSelector of the Prometheus resource matches.
+  labels: {}
+
 # A DaemonSet of `flowdedup agent`. The Service RELEASE-agent leads each pod to the agent on its own machine.
 agent:
   enabled: false

@@ -10,9 +10,11 @@ import (
 	"flowdedup/internal/query/records"
 )
 
-// getChanges starts again if a bucket expires during the read, because the default baseline has the oldest one.
-func (r *reader) getChanges(ctx context.Context) (any, error) {
-	return records.RepeatAfterExpiry(func() (any, error) {
+func (r *reader) getChanges(ctx context.Context) (any, error) { return r.readChanges(ctx) }
+
+// readChanges starts again if a bucket expires during the read, because the default baseline has the oldest one.
+func (r *reader) readChanges(ctx context.Context) (*api.Changes, error) {
+	return records.RepeatAfterExpiry(func() (*api.Changes, error) {
 		changes, err := r.compareRanges(ctx)
 		if err == nil {
 			err = r.ConfirmRetained(ctx, model.Time(min(changes.From.UnixMilli(), changes.BaselineFrom.UnixMilli())))

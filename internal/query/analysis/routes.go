@@ -23,4 +23,5 @@ func RegisterRoutes(handler *query.Handler) {
 	router.HandleJSON("GET /api/v1/buckets/{start}/cardinality", (*reader).getCardinalityReport)
 	router.HandleJSON("GET /api/v1/flows/{fingerprint}/difference", (*reader).getDifference)
 	router.HandleJSON("GET /api/v1/changes", (*reader).getChanges)
+	router.HandleStream("GET /metrics/changes", (*reader).streamChangeMetrics)
 }

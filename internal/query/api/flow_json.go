@@ -19,6 +19,9 @@ func (f *Flow) AppendJSONFields(output []byte) []byte {
 	output = appendTime(append(output, `,"stored_at":`...), f.StoredAt)
 	output = strconv.AppendUint(append(output, `,"occurrence_count":`...), f.OccurrenceCount, 10)
 	output = strconv.AppendUint(append(output, `,"error_count":`...), f.ErrorCount, 10)
+	if f.RootErrorCount != nil {
+		output = strconv.AppendUint(append(output, `,"root_error_count":`...), *f.RootErrorCount, 10)
+	}
 	output = f.RootDuration.appendJSON(append(output, `,"root_duration":`...))
 	output = appendSeconds(append(output, `,"duration_threshold_seconds":`...), f.DurationThresholdSeconds)
 	output = appendTime(append(output, `,"first_seen":`...), f.FirstSeen)

@@ -263,6 +263,18 @@ paths:
           description: The rule, with its end.
           content: {application/json: {schema: {$ref: "#/components/schemas/KeepRule"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Get the cumulative traffic of the busiest services, or of one with its neighbours and operations.
+      parameters:
+        - {name: service, in: query, schema: {type: string}}
+        - {name: limit, in: query, description: Of services and of operations., schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
+      responses:
+        "200":
+          description: Each list has the busiest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Traffic"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/search:
     get:
       operationId: searchTraces
@@ -500,6 +512,7 @@ components:
         stored_at: {$ref: "#/components/schemas/Time"}
         occurrence_count: {type: integer, format: int64}
         error_count: {type: integer, format: int64}
+        root_error_count: {type: integer, format: int64, description: Absent in a bucket from before format version 6.}
         root_duration: {$ref: "#/components/schemas/Histogram"}
         first_seen: {$ref: "#/components/schemas/Time"}
         may_be_partial: {type: boolean, description: The cluster may have kept spans of the representative from arriving.}
@@ -680,6 +693,43 @@ components:
         shifted: {type: array, items: {$ref: "#/components/schemas/ShiftedFlow"}}
         surge_count: {type: integer}
         surges: {type: array, items: {$ref: "#/components/schemas/SurgedFlow"}}
+    Traffic:
+      type: object
+      required: [service_count, services, edges, operations, bounds_seconds]
+      properties:
+        service_count: {type: integer}
+        services: {type: array, items: {$ref: "#/components/schemas/ServiceTraffic"}}
+        edges: {type: array, items: {$ref: "#/components/schemas/EdgeTraffic"}}
+        operations: {type: array, items: {$ref: "#/components/schemas/OperationTraffic"}}
+        bounds_seconds: {type: array, description: The upper bound of each bin but the last., items: {type: number}}
+    Calls:
+      type: object
+      required: [counted_to, count, error_count, seconds]
+      properties:
+        counted_to: {$ref: "#/components/schemas/Time"}
+        count: {type: integer, format: int64}
+        error_count: {type: integer, format: int64}
+        seconds: {type: number}
+        bins: {type: array, description: Absent for an edge., items: {type: integer, format: int64}}
+    ServiceTraffic:
+      description: The counts are those of the server and consumer spans.
+      allOf: [{$ref: "#/components/schemas/Calls"}]
+      required: [name, span_count]
+      properties:
+        name: {type: string}
+        span_count: {type: integer, format: int64}
+    EdgeTraffic:
+      allOf: [{$ref: "#/components/schemas/Calls"}]
+      required: [client, server]
+      properties:
+        client: {type: string}
+        server: {type: string}
+    OperationTraffic:
+      allOf: [{$ref: "#/components/schemas/Calls"}]
+      required: [name, kind]
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [unspecified, internal, server, client, producer, consumer]}
     SearchResult:
       type: object
       required: [traces, next]

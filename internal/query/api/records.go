@@ -59,6 +59,9 @@ type Flow struct {
 	OccurrenceCount   uint64        `json:"occurrence_count"`
 	// ErrorCount counts the occurrences that have a span whose status code is ERROR.
 	ErrorCount uint64 `json:"error_count"`
+	// RootErrorCount counts those in which a root has it or, without a root, the only orphan. It is nil in a bucket that
+	// began before format version 6.
+	RootErrorCount *uint64 `json:"root_error_count,omitempty"`
 	// RootDuration covers the occurrences that have a root, or one orphan only.
 	RootDuration Histogram `json:"root_duration"`
 	// DurationThresholdSeconds is the highest of duration_thresholds that the occurrences reach, or 0.

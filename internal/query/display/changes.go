@@ -46,12 +46,12 @@ func (p *Printer) printChangedFlows(kind string, totalCount int, flows []api.Cha
 	p.PrintRow()
 	p.Printf("%s flows: %d", kind, totalCount)
 	if totalCount > 0 {
-		p.PrintRow("FINGERPRINT", "FIRST SEEN", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "SERVICE", "OPERATION",
-			"VERSIONS")
+		p.PrintRow("FINGERPRINT", "FIRST SEEN", "BUCKETS", "NEWEST BUCKET", "TRACES", "ERRORS", "FAILED ROOTS", "SERVICE",
+			"OPERATION", "VERSIONS")
 	}
 	for _, flow := range flows {
 		p.PrintRow(flow.Fingerprint, formatFirstSeen(flow.FirstSeen, flow.FirstArrival), flow.BucketCount,
-			api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount,
+			api.FormatTime(flow.Bucket), flow.OccurrenceCount, flow.ErrorCount, formatRootErrors(&flow.Flow),
 			shortenText(flow.RootService), shortenText(flow.RootName), formatVersions(flow.ServiceVersions))
 	}
 }

@@ -22,13 +22,13 @@ func (p *Printer) PrintFlowHistory(history *api.FlowHistory) {
 			100*probability, 1/probability)
 	}
 	p.PrintRow()
-	p.PrintRow("BUCKET", "TRACES", "ERRORS", "P50", "P99", "REPRESENTATIVE", "NOTES")
+	p.PrintRow("BUCKET", "TRACES", "ERRORS", "FAILED ROOTS", "P50", "P99", "REPRESENTATIVE", "NOTES")
 	for _, flow := range history.Buckets {
 		bucket := api.FormatTime(flow.Bucket)
 		if slices.ContainsFunc(history.UnsealedBuckets, flow.Bucket.Equal) {
 			bucket += " (so far)"
 		}
-		p.PrintRow(bucket, flow.OccurrenceCount, flow.ErrorCount,
+		p.PrintRow(bucket, flow.OccurrenceCount, flow.ErrorCount, formatRootErrors(&flow),
 			formatBounds(flow.RootDuration.P50BoundsSeconds), formatBounds(flow.RootDuration.P99BoundsSeconds),
 			flow.TraceID, formatNotes(&flow))
 	}

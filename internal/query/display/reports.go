@@ -3,6 +3,7 @@ package display
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"flowdedup/internal/platform/model"
@@ -24,12 +25,20 @@ func (p *Printer) PrintBuckets(buckets []api.Bucket) {
 
 // PrintFlows prints a table of flows.
 func (p *Printer) PrintFlows(flows []api.Flow) {
-	p.PrintRow("FINGERPRINT", "TRACE ID", "TRACES", "ERRORS", "P50", "P99", "SPANS", "NOTES", "SERVICE", "OPERATION")
+	p.PrintRow("FINGERPRINT", "TRACE ID", "TRACES", "ERRORS", "FAILED ROOTS", "P50", "P99", "SPANS", "NOTES", "SERVICE",
+		"OPERATION")
 	for _, flow := range flows {
-		p.PrintRow(flow.Fingerprint, flow.TraceID, flow.OccurrenceCount, flow.ErrorCount,
+		p.PrintRow(flow.Fingerprint, flow.TraceID, flow.OccurrenceCount, flow.ErrorCount, formatRootErrors(&flow),
 			formatBounds(flow.RootDuration.P50BoundsSeconds), formatBounds(flow.RootDuration.P99BoundsSeconds),
 			flow.SpanCount, formatNotes(&flow), shortenText(flow.RootService), shortenText(flow.RootName))
 	}
+}
+
+func formatRootErrors(flow *api.Flow) string {
+	if flow.RootErrorCount == nil {
+		return "-"
+	}
+	return strconv.FormatUint(*flow.RootErrorCount, 10)
 }
 
 // shortenFingerprint returns the shortest prefix that the commands accept.

@@ -23,6 +23,7 @@ func RegisterRoutes(handler *query.Handler) {
 	newReader := func(request query.Request) *reader { return &reader{request} }
 	router := query.ReadRouter[reader]{Handler: handler, NewReader: newReader}
 	router.HandleStream("GET /metrics/traffic", (*reader).streamTraffic)
+	router.HandleJSON("GET /api/v1/traffic", (*reader).getTraffic)
 }
 
 // scanPages passes the pages of all shards to visit.

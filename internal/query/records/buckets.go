@@ -136,7 +136,7 @@ func (r *Reader) OmitExpiredBuckets(ctx context.Context, buckets model.TimeRange
 }
 
 // RepeatAfterExpiry calls read again if a bucket has expired during it.
-func RepeatAfterExpiry(read func() (any, error)) (any, error) {
+func RepeatAfterExpiry[Result any](read func() (Result, error)) (Result, error) {
 	const maxAttemptCount = 3
 	for attemptCount := 1; ; attemptCount++ {
 		if result, err := read(); !errors.Is(err, registry.ErrExpired) || attemptCount == maxAttemptCount {

@@ -117,6 +117,7 @@ func (r *Reader) DescribeRecord(ctx context.Context, record *registry.Record) (a
 		StoredAt:                 record.StoredAt.UTC(),
 		OccurrenceCount:          record.Counts.TraceCount,
 		ErrorCount:               record.Counts.ErrorCount,
+		RootErrorCount:           r.getRootErrorCount(record),
 		RootDuration:             ConvertHistogram(record.Counts.Durations, math.MaxInt64),
 		DurationThresholdSeconds: query.ConvertToSeconds(flowShape.DurationThreshold),
 		FirstSeen:                record.FirstSeen.UTC(),

@@ -123,6 +123,8 @@ type Page struct {
 	Entries []byte
 	// Next is the start of the next page's range, or zero.
 	Next uint64
+	// CountedTo is for the caller of ReadPage: the window start before which the entries have all spans.
+	CountedTo model.Time
 }
 
 // ReadPage returns the page whose range starts at from. It fails if the counters lack a row before rowEnd.

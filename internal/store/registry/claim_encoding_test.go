@@ -21,8 +21,8 @@ func TestPackedClaimsKeepTheirRootErrorsAndExternalParents(t *testing.T) {
 	for number := range uint64(4) {
 		packed.readClaim(&claim, intervalStart)
 		require.Equal(t, storedClaim{
-			Member: Member{Trace: model.TraceKey{Start: intervalStart + 4999}}, counts: Counts{TraceCount: 900, ErrorCount: 700},
-			hasExternalParent: number/2 == 1, rootErrorCount: 300 * (1 - number%2),
+			Member: Member{Trace: model.TraceKey{Start: intervalStart + 4999}}, hasExternalParent: number/2 == 1,
+			counts: Counts{TraceCount: 900, ErrorCount: 700, RootErrorCount: 300 * (1 - number%2)},
 		}, claim)
 	}
 	require.NoError(t, packed.err)

@@ -70,6 +70,9 @@ func TestReplicasWriteEqualRowsAndExactCountsAcrossRestartsAndSnapshots(t *testi
 	steady, interrupted := newTestReplica(t), newTestReplica(t)
 	for index := range 24 {
 		report := source.drawReport(40_000, 50_000)
+		for position := range report.Claims {
+			report.Claims[position].RootErrorCount = report.Claims[position].ErrorCount * uint64(position%2)
+		}
 		command := encodeReport(report, []int{0, 5 << 20, maxCountsLimit}[source.random.IntN(3)])
 		expected.addReport(report)
 		steady.applyCommand(command)

@@ -147,8 +147,16 @@ func (d *decoder) readFlaggedTime(base model.Time) (t model.Time, flag bool) {
 	return base + model.Time(value>>1), value&1 != 0
 }
 
+// rootErrorFlag is added to a number of bins that Counts.RootErrorCount follows. It exceeds model.MaxBinCount.
+const rootErrorFlag = 1 << 13
+
 func appendCounts(data []byte, counts *Counts) []byte {
-	data = appendVarints(data, counts.TraceCount, counts.ErrorCount, uint64(len(counts.Durations)))
+	binCount := uint64(len(counts.Durations))
+	if counts.RootErrorCount == 0 {
+		data = appendVarints(data, counts.TraceCount, counts.ErrorCount, binCount)
+	} else {
+		data = appendVarints(data, counts.TraceCount, counts.ErrorCount, binCount+rootErrorFlag, counts.RootErrorCount)
+	}
 	for _, bin := range counts.Durations {
 		data = appendVarints(data, uint64(bin.Index), bin.Count)
 	}
@@ -157,8 +165,12 @@ func appendCounts(data []byte, counts *Counts) []byte {
 
 // readCounts reads the result of appendCounts. It reuses the array of counts.Durations.
 func (d *decoder) readCounts(counts *Counts) {
-	counts.TraceCount, counts.ErrorCount = d.readVarint(), d.readVarint()
-	binCount := min(d.readVarint(), model.MaxBinCount)
+	counts.TraceCount, counts.ErrorCount, counts.RootErrorCount = d.readVarint(), d.readVarint(), 0
+	binCount := d.readVarint()
+	if binCount&rootErrorFlag != 0 {
+		counts.RootErrorCount = d.readVarint()
+	}
+	binCount = min(binCount&^rootErrorFlag, model.MaxBinCount)
 	counts.Durations = slices.Grow(counts.Durations[:0], int(binCount))
 	for range binCount {
 		bin := model.HistogramBin{Index: model.BinIndex(d.readVarint()), Count: d.readVarint()}

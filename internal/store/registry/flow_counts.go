@@ -13,7 +13,7 @@ import (
 
 // The sizes are in bytes. They decide when the journal is folded, so they are part of the format.
 const (
-	// countsEntrySize covers a countsEntry and two slots.
+	// countsEntrySize is that of a countsEntry.
 	countsEntrySize = 64
 	binsPerBlock    = 8
 	binBlockSize    = 2 * binsPerBlock
@@ -47,8 +47,8 @@ type countsUsage struct{ flowCount, size int }
 
 // countsEntry has every bin from its shortest to its longest duration, so an addition needs no search.
 type countsEntry struct {
-	record                 RecordKey
-	traceCount, errorCount uint64
+	record                                 RecordKey
+	traceCount, errorCount, rootErrorCount uint64
 	// The blockCount blocks from flowCounts.blocks[offset] on start with the bin firstBlock * binsPerBlock.
 	offset                 int32
 	firstBlock, blockCount uint16
@@ -173,6 +173,7 @@ func (f *flowCounts) addCounts(entry *countsEntry, added *Counts) {
 	}
 	entry.traceCount += added.TraceCount
 	entry.errorCount += added.ErrorCount
+	entry.rootErrorCount += added.RootErrorCount
 	for index, bin := range added.Durations {
 		block := uint16(bin.Index / binsPerBlock)
 		if block-entry.firstBlock >= entry.blockCount {
@@ -239,7 +240,7 @@ func (f *flowCounts) compactBlocks(count int) {
 
 // readCounts copies entry to counts, and reuses the array of counts.Durations.
 func (f *flowCounts) readCounts(entry *countsEntry, counts *Counts) {
-	counts.TraceCount, counts.ErrorCount = entry.traceCount, entry.errorCount
+	counts.TraceCount, counts.ErrorCount, counts.RootErrorCount = entry.traceCount, entry.errorCount, entry.rootErrorCount
 	durations, bin := counts.Durations[:0], model.BinIndex(entry.firstBlock*binsPerBlock)
 	blocks := f.getBlocks(entry)
 	for index := range blocks {

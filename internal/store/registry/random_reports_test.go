@@ -26,6 +26,7 @@ func drawCounts(random *rand.Rand) Counts {
 func sumCounts(sum, added Counts) Counts {
 	sum.TraceCount += added.TraceCount
 	sum.ErrorCount += added.ErrorCount
+	sum.RootErrorCount += added.RootErrorCount
 	sum.Durations.Merge(added.Durations)
 	return sum
 }

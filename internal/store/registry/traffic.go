@@ -63,6 +63,7 @@ func (s *Snapshot) listTraffic(from uint64) counters.Page {
 	if !isCurrent {
 		s.recordError(errStaleSnapshot)
 	}
+	page.CountedTo = s.State.Progress.Reported
 	return page
 }
 

@@ -42,10 +42,10 @@ type Membership struct {
 
 // Counts describes all traces of a flow in a bucket. It is final once the bucket is fully reported.
 type Counts struct {
-	_          struct{} `cbor:",toarray"`
 	TraceCount uint64
-	ErrorCount uint64
-	Durations  model.Histogram
+	// ErrorCount and RootErrorCount are the sums of those of model.Claim.
+	ErrorCount, RootErrorCount uint64
+	Durations                  model.Histogram
 }
 
 // Header is the stored state of a record, apart from its counts and lists.

@@ -22,3 +22,4 @@ spec:
   ports:
     - {name: otlp-grpc, port: 4317}
     - {name: otlp-http, port: 4318}
+    - {name: api, port: 4380}

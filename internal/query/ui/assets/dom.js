@@ -16,9 +16,9 @@ export function createElement(selector, ...children) {
   return element;
 }
 
-/** @param {HTMLElement} element @param {Record<string, string>} attributes */
+/** @template {Element} Target @param {Target} element @param {Record<string, string | number>} attributes */
 export function setAttributes(element, attributes) {
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
   return element;
 }
 

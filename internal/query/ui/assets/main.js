@@ -15,6 +15,7 @@ import { renderOverview } from "./views/overview.js";
 import { renderSearch } from "./views/search.js";
 import { renderServices } from "./views/services.js";
 import { renderTrace } from "./views/trace.js";
+import { renderTraffic } from "./views/traffic.js";
 
 /** @import {Child} from "./dom.js" */
 /** @type {Map<string, (query: Record<string, string>) => Promise<Child[]>>} */
@@ -22,6 +23,7 @@ const views = new Map(Object.entries({
   "#/flows": renderFlows,
   "#/flow": renderFlow,
   "#/changes": renderChanges,
+  "#/traffic": renderTraffic,
   "#/trace": renderTrace,
   "#/search": renderSearch,
   "#/keep": renderKeptTraces,

@@ -56,6 +56,11 @@ export const flowFigureColumns = [
   { title: "Spans", isNumber: true, render: (flow) => formatCount(flow.span_count) },
   { title: "Traces in bucket", isNumber: true, render: (flow) => formatCount(flow.occurrence_count) },
   { title: "Errors", isNumber: true, render: (flow) => formatCount(flow.error_count) },
+  {
+    title: "Failed roots",
+    isNumber: true,
+    render: ({ root_error_count: count }) => (count === undefined ? "–" : formatCount(count)),
+  },
   { title: "p50", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p50") },
   { title: "p99", isNumber: true, render: (flow) => createPercentile(flow.root_duration, "p99") },
   { title: "First seen (UTC)", isNumber: true, render: formatFirstSeen },

@@ -9,7 +9,12 @@
  * @typedef {{bucket: string, fingerprint: string, complete: boolean, trace_id: string, window_start: string,
  *   occurrence_count: number, error_count: number, root_duration: Histogram, first_seen: string, new: boolean,
  *   root_service: string, root_name: string, span_count: number, member_count: number, truncated: boolean,
- *   external_parent: boolean, may_be_partial: boolean, duration_threshold_seconds: number, subset_of?: string}} Flow
+ *   external_parent: boolean, may_be_partial: boolean, duration_threshold_seconds: number, subset_of?: string,
+ *   root_error_count?: number}} Flow
+ * @typedef {{counted_to: string, count: number, error_count: number, seconds: number, bins?: number[]}} Calls
+ * @typedef {Calls & {client: string, server: string}} EdgeTraffic
+ * @typedef {{service_count: number, services: (Calls & {name: string})[], edges: EdgeTraffic[],
+ *   operations: (Calls & {name: string, kind: string})[], bounds_seconds: number[]}} Traffic
  * @typedef {Flow & {trace_ids: string[], unresolved_links: string[],
  *   further_windows: {trace_id: string, window_start: string}[]}} FlowRecord
  * @typedef {{fingerprint: string, first_seen: string, first_arrival: string | null, last_seen: string,

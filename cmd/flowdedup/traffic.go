@@ -1,0 +1,25 @@
+package main
+
+import (
+	"context"
+	"net/url"
+
+	"flowdedup/internal/query/display"
+)
+
+type trafficCommand struct {
+	apiFlags
+	Service string `arg:"" optional:"" help:"Show this service's operations and the services that it exchanges calls with."`
+	Limit   uint   `default:"20" help:"Number of services and of operations."`
+}
+
+func (c *trafficCommand) Run(ctx context.Context) error {
+	parameters := url.Values{}
+	setParameter(parameters, "service", c.Service)
+	setParameter(parameters, "limit", c.Limit)
+	traffic, err := c.newClient().GetTraffic(ctx, parameters)
+	if err != nil {
+		return err
+	}
+	return printResult(&c.apiFlags, traffic, (*display.Printer).PrintTraffic)
+}
