@@ -36,6 +36,7 @@ func (m countsModel) addReport(report *model.Report) {
 			m.winners[record] = claim.Trace
 		}
 		added := Counts{TraceCount: claim.TraceCount, ErrorCount: claim.ErrorCount, Durations: claim.Durations}
+		added.RootErrorCount = claim.RootErrorCount
 		m.counts[record] = sumCounts(m.counts[record], added)
 	}
 }

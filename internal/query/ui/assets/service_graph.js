@@ -8,8 +8,8 @@ import { getServiceColor } from "./format.js";
  * @typedef {{client: string, server: string, text: string, weight: number, isFailing: boolean}} GraphEdge
  */
 
-const [boxWidth, boxHeight, columnGap, rowGap, margin] = [210, 44, 90, 14, 24];
-const maxNameLength = 26;
+const [boxWidth, boxHeight, columnGap, rowGap, margin] = [220, 44, 80, 14, 24];
+const maxNameLength = 24;
 
 /** @param {string} tagName @param {Record<string, string | number>} attributes @param {(Node | string)[]} children */
 function createShape(tagName, attributes, ...children) {
