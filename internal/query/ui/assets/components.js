@@ -57,9 +57,7 @@ export const createFlowLink = (flow) =>
 
 /** @param {Flow} flow */
 export const createFlowBadges = (flow) => [
-  flow.error_count > 0 && (flow.root_error_count === 0
-    ? createBadge("warning", "inner errors", "A span has failed, but the root has not.")
-    : createBadge("bad", "failing")),
+  flow.error_count > 0 && createBadge("bad", "failing"),
   flow.new && createBadge("accent", "new"),
   flow.subset_of && createBadge("accent", "subset", "It has only some of the spans of an earlier flow."),
   flow.external_parent && createBadge("muted", "external parent", "Its root's parent is in another system."),
