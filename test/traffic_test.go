@@ -20,7 +20,7 @@ import (
 )
 
 // scrapeTraffic returns the response of the node at index. The client asks for gzip.
-func scrapeTraffic(t *testing.T, c *simcluster.Cluster, index int, accept string) (*http.Response, string) {
+func scrapeTraffic(t *testing.T, c *simcluster.Cluster, index int, accept string) (statusCode int, text string) {
 	address := "http://" + c.Machines[index].String() + ":4380/metrics/traffic"
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
 	require.NoError(t, err)
@@ -30,7 +30,8 @@ func scrapeTraffic(t *testing.T, c *simcluster.Cluster, index int, accept string
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	return response, string(body)
+	require.Equal(t, response.StatusCode == http.StatusOK, response.Uncompressed, "expected gzip")
+	return response.StatusCode, string(body)
 }
 
 // buildPayment returns a call of 150 ms from the service web to the service pay.
@@ -60,8 +61,7 @@ func TestTrafficMetricsAreExactOnEveryNode(t *testing.T) {
 		storeTraces(t, c, buildPayment(1, false))
 		const pay = `{service="pay",span_name="say \"hi\\\"\n",span_kind="SPAN_KIND_SERVER",status_code="STATUS_CODE_`
 		requireSamples := func(index int) {
-			response, text := scrapeTraffic(t, c, index, "")
-			require.True(t, response.Uncompressed, "expected gzip")
+			_, text := scrapeTraffic(t, c, index, "")
 			require.Subset(t, strings.Split(text, "\n"), []string{
 				`traces_spanmetrics_calls_total` + pay + `UNSET"} 2`,
 				`traces_spanmetrics_calls_total` + pay + `ERROR"} 1`,
@@ -93,8 +93,8 @@ func TestTrafficMetricsAreExactOnEveryNode(t *testing.T) {
 
 		c.StopNode(1)
 		c.StopNode(2)
-		response, _ := scrapeTraffic(t, c, 0, "")
-		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		statusCode, _ := scrapeTraffic(t, c, 0, "")
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 
 type trafficCommand struct {
 	apiFlags
-	Service string `arg:"" optional:"" help:"Show this service's operations and the services that it exchanges calls with."`
+	Service string `arg:"" optional:"" help:"Show this service's operations and calls."`
 	Limit   uint   `default:"20" help:"Number of services and of operations."`
 }
 

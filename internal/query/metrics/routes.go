@@ -1,7 +1,7 @@
 // Package metrics serves the traffic counters of the whole cluster: as a Prometheus scrape, and summed by service.
 //
-// A scrape first reads the compact pages of all shards, so an incomplete one fails before its first byte. It then writes
-// one metric family after another from those pages. The text is about 30 times as large, and is never held in memory.
+// A scrape first reads the compact pages of all shards, so an incomplete one fails before its first byte. It then
+// writes one metric family after another. The text is about 40 times as large, and is never held in memory.
 package metrics
 
 import (

@@ -16,12 +16,8 @@ import (
 	"flowdedup/internal/store/exemplar"
 )
 
-const (
-	textContentType        = "text/plain; version=0.0.4; charset=utf-8"
-	openMetricsContentType = "application/openmetrics-text; version=1.0.0; charset=utf-8"
-	// writerMemory covers the buffers, the compressor and the copy of one page.
-	writerMemory = query.PageMemory
-)
+// writerMemory covers the buffers, the compressor and the copy of one page.
+const writerMemory = query.PageMemory
 
 // binBounds has the result of ListBounds for each traffic.Kind.
 var binBounds = [...][]time.Duration{
@@ -61,10 +57,10 @@ func (r *reader) streamTraffic(ctx context.Context, output *query.ResponseStream
 	if err != nil {
 		return err
 	}
-	header, writer := r.Parameters.GetHeader(), &textWriter{ResponseStream: output}
-	contentType := textContentType
-	if expfmt.NegotiateIncludingOpenMetrics(header).FormatType() == expfmt.TypeOpenMetrics {
-		contentType, writer.isOpenMetrics = openMetricsContentType, true
+	format := expfmt.NegotiateAccept(r.Parameters.GetHeader(),
+		expfmt.NewFormat(expfmt.TypeTextPlain), expfmt.NewFormat(expfmt.TypeOpenMetrics))
+	writer := &textWriter{ResponseStream: output, isOpenMetrics: format.FormatType() == expfmt.TypeOpenMetrics}
+	if writer.isOpenMetrics {
 		writer.exemplars, err = r.readExemplars(ctx)
 		if err != nil {
 			return err
@@ -74,7 +70,7 @@ func (r *reader) streamTraffic(ctx context.Context, output *query.ResponseStream
 	if err := r.RetainMemory(ctx, writerMemory); err != nil {
 		return err
 	}
-	output.SetHeader("Content-Type", contentType)
+	output.SetHeader("Content-Type", string(format))
 	return writer.writeFamilies(set)
 }
 

@@ -94,7 +94,8 @@ func (s *source) drawReport(now model.Time) (report model.TrafficReport) {
 			Kind: traffic.Kind(s.random.IntN(3)), Class: summary.NewClass(0, 2*s.random.Int32N(2)),
 			Service: fmt.Sprint("service ", s.random.IntN(30)), Name: fmt.Sprint("name ", s.random.IntN(30)),
 		}
-		hasNames, bin, count := now.Sub(s.namedAt[series]) >= traffic.NameLifetime, s.random.IntN(9), 1+s.random.Uint32N(1<<31)
+		hasNames := now.Sub(s.namedAt[series]) >= traffic.NameLifetime
+		bin, count := s.random.IntN(9), 1+s.random.Uint32N(1<<31)
 		if hasNames {
 			s.namedAt[series] = now
 		}

@@ -46,8 +46,8 @@ func (s *flowSpan) getIterationTimes(iteration int, spanID, start, end uint64) (
 	return first, first + step/2 + spanID%(1+step/4)
 }
 
-// AppendSpanDurations appends the duration of each span that EncodeTrace returns for trace, which is one of flow. A span
-// that ends before its start has 0.
+// AppendSpanDurations appends the duration of each span that EncodeTrace returns for trace, which is one of flow. A
+// span that ends before its start has 0.
 func (w *Workload) AppendSpanDurations(durations []time.Duration, trace TraceNumber, flow int32) []time.Duration {
 	key, traceFlow := w.getTraceKey(trace), &w.catalog.flows[flow]
 	nanoseconds := w.getTraceNanoseconds(key, traceFlow)

@@ -97,7 +97,7 @@ func (v *verifier) fetchTraffic(ctx context.Context, timeout time.Duration, isFi
 	return &TrafficScrape{parser.series, after.TraceCount}, nil
 }
 
-// scrapeParser reads the Prometheus text format. A scrape has millions of lines, most with the labels of the line before.
+// scrapeParser reads the Prometheus text format. Most of its millions of lines have the labels of the line before.
 type scrapeParser struct {
 	series  []ScrapedSeries
 	indexes map[TrafficLabels]int
