@@ -65,7 +65,7 @@ func NewEventConn(conn net.Conn, writeTimeout time.Duration) *EventConn {
 	c := &EventConn{output: conn, conn: conn, socket: GetSocket(conn), resumed: notify.NewSignal()}
 	c.polled, _ = c.socket.(polledReader)
 	c.readLimit.Store(MaxReadSize)
-	c.queue.socket, c.queue.timeout = c.socket, writeTimeout
+	c.queue.socket, c.queue.timeout, c.queue.onEmptied = c.socket, writeTimeout, c.resumeInput
 	if socket, canQueue := c.socket.(interface{ attachQueue(*writeQueue) }); canQueue {
 		socket.attachQueue(&c.queue)
 	} else {
@@ -107,11 +107,24 @@ func (c *EventConn) CloseAfterOutput() {
 
 // SetReadLimit bounds the size of the next reads. Zero leaves the input in the socket, apart from what is already read.
 func (c *EventConn) SetReadLimit(size int32) {
-	switch wasPaused := c.readLimit.Swap(size) == 0; {
-	case !wasPaused || size == 0:
-	case c.polled != nil:
+	wasPaused := c.readLimit.Swap(size) == 0
+	if wasPaused && size != 0 {
+		c.resumeInput()
+	}
+}
+
+// getReadLimit is zero while output is queued, so that a peer which does not read cannot make the queue grow.
+func (c *EventConn) getReadLimit() int32 {
+	if c.queue.isBlocked.Load() {
+		return 0
+	}
+	return c.readLimit.Load()
+}
+
+func (c *EventConn) resumeInput() {
+	if c.polled != nil {
 		c.polled.resumeInput()
-	default:
+	} else {
 		c.resumed.NotifyOne()
 	}
 }
@@ -138,8 +151,8 @@ func (c *EventConn) ServeInput(handler InputHandler) error {
 
 // passInput reads once, and reports whether more input is likely.
 func (c *EventConn) passInput(buffer []byte, handler InputHandler) (isFull bool, err error) {
-	limit := c.readLimit.Load()
-	for ; limit == 0; limit = c.readLimit.Load() {
+	limit := c.getReadLimit()
+	for ; limit == 0; limit = c.getReadLimit() {
 		<-c.resumed
 	}
 	buffer = buffer[:min(len(buffer), int(limit))]

@@ -98,6 +98,30 @@ func TestEventConnSendsQueuedOutputInOrder(t *testing.T) {
 	})
 }
 
+func TestEventConnReadsNoInputWhileItsOutputIsQueued(t *testing.T) {
+	runWithEventConns(t, time.Minute, func(t *testing.T, conn *EventConn, peer net.Conn) {
+		sent, result := sendUntilQueued(conn), make(chan error, 1)
+		_, err := peer.Write([]byte{0})
+		require.NoError(t, err)
+		go func() {
+			result <- conn.ServeInput(inputFunction(func(data []byte) error {
+				if len(data) == 0 {
+					return nil
+				}
+				return io.ErrNoProgress
+			}))
+		}()
+		time.Sleep(20 * time.Millisecond)
+		conn.queue.mutex.Lock()
+		isStillQueued := conn.queue.emptied != nil // A large socket buffer may have taken the output.
+		conn.queue.mutex.Unlock()
+		require.False(t, isStillQueued && len(result) > 0, "the input was read")
+		_, err = io.ReadFull(peer, sent)
+		require.NoError(t, err)
+		require.ErrorIs(t, <-result, io.ErrNoProgress)
+	})
+}
+
 func TestEventConnClosesIfItsPeerDoesNotRead(t *testing.T) {
 	data := make([]byte, 100_000)
 	runWithEventConns(t, time.Hour, func(t *testing.T, conn *EventConn, _ net.Conn) {

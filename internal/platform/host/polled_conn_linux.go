@@ -87,7 +87,7 @@ func (c *polledConn) readInput() {
 	var err error
 	for hasMore := true; hasMore; hasMore = result.isFull && result.size < maxTurnSize && err == nil {
 		input, plaintext := buffer[maxRecordSize:], buffer[:maxRecordSize]
-		input = input[:min(len(input), int(c.owner.readLimit.Load()))]
+		input = input[:min(len(input), int(c.owner.getReadLimit()))]
 		count, readError := c.tryRead(input)
 		result.size, result.isFull = result.size+count, count > 0 && count == len(input)
 		result.isIncomplete, err = c.passPlaintext(input[:count], plaintext)

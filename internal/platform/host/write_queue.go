@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +18,9 @@ type writeQueue struct {
 	mutex sync.Mutex
 	// emptied is not nil while the goroutine runs, which closes it.
 	emptied chan struct{}
+	// isBlocked is true while the goroutine runs. That calls onEmptied last.
+	isBlocked atomic.Bool
+	onEmptied func()
 	// tryWrite, unless nil, writes as much as the socket takes without blocking.
 	tryWrite func([]byte) (int, error)
 	writeAll func([]byte) (int, error)
@@ -41,6 +45,7 @@ func (q *writeQueue) Write(data []byte) (count int, err error) {
 	q.pending = append(q.pending, data[count:]...)
 	if q.emptied == nil {
 		q.emptied = make(chan struct{})
+		q.isBlocked.Store(true)
 		go q.writePending()
 	}
 	return len(data), nil
@@ -54,6 +59,7 @@ func (q *writeQueue) writePending() {
 		}
 		_ = q.socket.SetWriteDeadline(time.Time{})
 	}
+	q.onEmptied()
 }
 
 // takePending returns nil if the goroutine must end.
@@ -62,6 +68,7 @@ func (q *writeQueue) takePending() (data []byte) {
 	defer q.mutex.Unlock()
 	data, q.pending = q.pending, nil
 	if data == nil {
+		q.isBlocked.Store(false)
 		close(q.emptied)
 		q.emptied = nil
 	}
