@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"sync"
 
 	"flowdedup/internal/platform/bufferpool"
 )
@@ -27,6 +28,8 @@ type polledConn struct {
 	ciphertext []byte
 	records    recordTracker
 	result     chan error
+	// blockingRead protects records until serveInput.
+	blockingRead sync.Mutex
 }
 
 // recordTracker follows the boundaries of TLS records. A wrong one only changes the size of reads.
@@ -51,6 +54,8 @@ func (t *recordTracker) consumeRecord(data []byte) int {
 
 func (c *polledConn) Read(buffer []byte) (int, error) {
 	if c.handler == nil {
+		c.blockingRead.Lock()
+		defer c.blockingRead.Unlock()
 		count, err := c.tcpConn.Read(buffer)
 		for data := buffer[:count]; len(data) > 0; {
 			data = data[c.records.consumeRecord(data):]
