@@ -169,6 +169,11 @@ func (u *upgrade) checkReads(start time.Time) {
 			statusCode, body := node.TryGet(u.t.Context(), "/api/v1/"+placeholders.Replace(path))
 			require.Equal(u.t, http.StatusOK, statusCode, "%s of %s: %s", path, node.ID, body)
 		}
+		statusCode, body := node.TryGet(u.t.Context(), fmt.Sprintf(
+			"/api/traces?start=%d&end=%[1]d&limit=100000&tag=flowdedup.fingerprint:%s",
+			sample.WindowStart.UnixMicro(), sample.Fingerprint))
+		require.Equal(u.t, http.StatusOK, statusCode, "Jaeger's search of %s: %s", node.ID, body)
+		require.Equal(u.t, 1, strings.Count(string(body), `{"traceID":"`+sample.TraceID.String()+`","spans"`), node.ID)
 	}
 }
 

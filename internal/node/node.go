@@ -28,6 +28,7 @@ import (
 	"flowdedup/internal/query/metrics"
 	"flowdedup/internal/query/records"
 	"flowdedup/internal/query/search"
+	"flowdedup/internal/query/tempo"
 )
 
 // Node is one process of a cluster member.
@@ -144,6 +145,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	search.RegisterRoutes(n.queries)
 	metrics.RegisterRoutes(n.queries)
 	jaeger.RegisterRoutes(n.queries)
+	tempo.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{
 		Node: n.ID, Metadata: n.metadata, Commands: n.metadata.Admin, Bootstrap: n.metadata.Bootstrap,
 		Transport: n.transport, GetDiskShortage: n.disk.getShortage,

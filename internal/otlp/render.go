@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -23,6 +24,24 @@ func (f Flusher) AppendJSON(output, data []byte) ([]byte, error) {
 // AppendResourceSpansJSON is like AppendJSON, but appends only the comma-separated elements of the resourceSpans
 // array, so that a caller can stream many traces as one TracesData.
 func (f Flusher) AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
+	return renderer{Flusher: f}.appendResourceSpans(output, data)
+}
+
+// AppendResourceSpansProtoJSON is AppendResourceSpansJSON in the JSON mapping of protobuf. Unlike in OTLP/JSON,
+// IDs are base64, and enumerations have names.
+func (f Flusher) AppendResourceSpansProtoJSON(output, data []byte) ([]byte, error) {
+	return renderer{Flusher: f, usesProtoJSON: true}.appendResourceSpans(output, data)
+}
+
+type renderer struct {
+	Flusher
+	usesProtoJSON bool
+}
+
+// enumNames is constant. Its keys are the names of fields.
+var enumNames = map[string]map[int32]string{"kind": tracepb.Span_SpanKind_name, "code": tracepb.Status_StatusCode_name}
+
+func (f renderer) appendResourceSpans(output, data []byte) ([]byte, error) {
 	reader, isValid := fieldReader{data: data}, true
 	for separator := ""; isValid && reader.findField(tagResourceSpans); separator = "," {
 		output, isValid = f.appendJSONObject(append(output, separator...), resourceSpansMessage, reader.getValue())
@@ -33,7 +52,7 @@ func (f Flusher) AppendResourceSpansJSON(output, data []byte) ([]byte, error) {
 	return output, reader.getError()
 }
 
-func (f Flusher) appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
+func (f renderer) appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
 	var fields messageIndex
 	isValid, separator := fields.indexMessage(message, data), byte('{')
 	for remaining := fields.presentFields; remaining != 0 && isValid; remaining &= remaining - 1 {
@@ -64,7 +83,7 @@ func isDefaultScalar(kind fieldKind, value []byte) bool {
 }
 
 // appendJSONArray appends the fields of data that have tag, of which there is at least one.
-func (f Flusher) appendJSONArray(
+func (f renderer) appendJSONArray(
 	output []byte, field *fieldSchema, tag uint64, data []byte,
 ) (extended []byte, isValid bool) {
 	isValid = true
@@ -82,7 +101,7 @@ func (f Flusher) appendJSONArray(
 }
 
 // appendJSONAttribute is appendJSONObject for a KeyValue. Those with a key and one scalar need no index.
-func (f Flusher) appendJSONAttribute(output, attribute []byte) (extended []byte, isValid bool) {
+func (f renderer) appendJSONAttribute(output, attribute []byte) (extended []byte, isValid bool) {
 	key, value := splitScalarAttribute(attribute)
 	if len(key) == 0 {
 		return f.appendJSONObject(output, keyValueMessage, attribute)
@@ -95,14 +114,24 @@ func (f Flusher) appendJSONAttribute(output, attribute []byte) (extended []byte,
 	return append(f.appendJSONScalar(output, field, value[1:]), "}}"...), true
 }
 
-func (f Flusher) appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {
+func (f renderer) appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {
 	switch field.kind {
 	case stringKind:
 		return f.appendJSONString(output, value)
 	case bytesKind:
 		return append(f.AppendBase64(append(output, '"'), value), '"')
 	case idKind:
+		if f.usesProtoJSON {
+			return append(f.AppendBase64(append(output, '"'), value), '"')
+		}
 		return append(hex.AppendEncode(append(output, '"'), value), '"')
+	case enumKind:
+		if !f.usesProtoJSON {
+			break
+		}
+		if name, hasName := enumNames[field.name][int32(decodeNumber(enumKind, value))]; hasName {
+			return strconv.AppendQuote(output, name)
+		}
 	}
 	return appendJSONNumber(output, field, value)
 }
@@ -158,7 +187,7 @@ func markSpecialBytes(word uint64) uint64 {
 	return (word | (word - ones*' ') | ((word ^ ones*'"') - ones) | ((word ^ ones*'\\') - ones)) & (ones * 0x80)
 }
 
-func (f Flusher) appendJSONString(output, text []byte) []byte {
+func (f renderer) appendJSONString(output, text []byte) []byte {
 	if len(text) <= chunkSize && isPlainText(text) {
 		return append(append(append(output, '"'), text...), '"')
 	}
@@ -202,6 +231,6 @@ func appendValueText(output, value []byte) []byte {
 	case tagDoubleValue:
 		return strconv.AppendFloat(output, math.Float64frombits(decodeNumber(doubleKind, scalar)), 'g', -1, 64)
 	}
-	output, _ = Flusher(nil).appendJSONObject(output, anyValueMessage, value)
+	output, _ = renderer{}.appendJSONObject(output, anyValueMessage, value)
 	return output
 }

@@ -160,7 +160,11 @@ func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, 
 				err = fmt.Errorf("the cluster is unavailable (see `flowdedup status`): %w", err)
 			}
 		}
-		httperror.Write(writer, code, err.Error())
+		if output.hasPlainErrors {
+			http.Error(writer, err.Error(), code)
+		} else {
+			httperror.Write(writer, code, err.Error())
+		}
 	}
 }
 

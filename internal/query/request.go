@@ -37,14 +37,19 @@ type Request struct {
 type ReadRouter[Reader any] struct {
 	Handler   *Handler
 	NewReader func(Request) *Reader
+	// HasPlainErrors makes the body of an error text instead of JSON.
+	HasPlainErrors bool
 }
 
 // HandleStream adds a route whose body stream writes.
 func (r ReadRouter[Reader]) HandleStream(pattern string, stream func(*Reader, context.Context, *ResponseStream) error) {
-	r.Handler.HandleRoute(pattern, r.Handler.adaptStreamer(
-		func(ctx context.Context, request Request, output *ResponseStream) error {
-			return stream(r.NewReader(request), ctx, output)
-		}))
+	serve := r.Handler.adaptStreamer(func(ctx context.Context, request Request, output *ResponseStream) error {
+		return stream(r.NewReader(request), ctx, output)
+	})
+	r.Handler.HandleRoute(pattern, func(request *http.Request, output *ResponseStream) error {
+		output.hasPlainErrors = r.HasPlainErrors
+		return serve(request, output)
+	})
 }
 
 // HandleJSON adds a route whose body is the result of get in JSON.

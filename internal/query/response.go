@@ -32,6 +32,8 @@ type ResponseStream struct {
 	writer     http.ResponseWriter
 	Buffer     []byte
 	hasStarted bool
+	// hasPlainErrors replaces the JSON body of an error with text.
+	hasPlainErrors bool
 	// readTimer, if set, has no effect while isWriting, so that a slow client does not cause readTimeout.
 	readTimer *time.Timer
 	isWriting atomic.Bool

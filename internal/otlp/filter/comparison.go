@@ -3,6 +3,7 @@ package filter
 import (
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/binary"
 	"math"
 	"regexp"
@@ -157,7 +158,9 @@ func decodeAnyValue(anyValue []byte) (scalar value, arrayFields []byte) {
 			scalar, arrayFields = newInteger(int64(decodeVarint(fields.value))), nil
 		case tagDoubleValue:
 			scalar, arrayFields = newNumber(math.Float64frombits(binary.LittleEndian.Uint64(fields.value))), nil
-		case tagMapValue, tagBytesValue, tagStringIndexValue:
+		case tagBytesValue:
+			scalar, arrayFields = newString(base64.StdEncoding.AppendEncode(nil, fields.value)), nil
+		case tagMapValue, tagStringIndexValue:
 			scalar, arrayFields = value{}, nil
 		case tagArrayValue:
 			if arrayFields == nil {

@@ -70,6 +70,11 @@ func (f *Filter) MayMatch(mayContain func(Equality) bool) bool {
 	return f.root.evaluate(possible)
 }
 
+// ReadsField reports whether a comparison has field and key, which is empty unless field is an attribute.
+func (f *Filter) ReadsField(field Field, key []byte) bool {
+	return slices.ContainsFunc(f.comparisons, func(c comparison) bool { return c.field == field && c.key == string(key) })
+}
+
 // HasOnlyEqualities is false if the filter has another operator than =, or no comparison.
 func (f *Filter) HasOnlyEqualities() bool {
 	return len(f.comparisons) > 0 && !slices.ContainsFunc(f.comparisons, func(c comparison) bool {

@@ -36,6 +36,16 @@ var (
 	}
 )
 
+// ListKeywords returns the literals of Status or Kind, indexed by their OTLP codes. The result is constant.
+func ListKeywords(field Field) []string { return keywords[field] }
+
+// ParseField parses the left side of a comparison. It returns a *SyntaxError for an invalid one.
+func ParseField(text string) (field Field, key string, _ error) {
+	var c comparison
+	err := (&parser{text: text, current: token{text: text}}).parseField(&c)
+	return c.field, c.key, err
+}
+
 type parser struct {
 	text        string
 	current     token

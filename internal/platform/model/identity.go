@@ -172,6 +172,26 @@ func (r EpochRules) GetVersion() uint64 {
 	return version
 }
 
+// ListRewritingRules returns the rules that can rewrite the span names of service, or of any service if that is empty.
+func (h IdentityHistory) ListRewritingRules(service string) (rewriting []NameRule) {
+	for _, rules := range h {
+		for _, rule := range rules.NameRules {
+			if !rule.IsIgnored && (rule.Service == "" || service == "" || rule.Service == service) {
+				rewriting = append(rewriting, rule)
+			}
+		}
+	}
+	return rewriting
+}
+
+// MayBeRewritten is false if operation is the result of rules only for a span that has it as its name. A rewritten name
+// contains the replacement of the last rule that matched.
+func MayBeRewritten(operation string, rules []NameRule) bool {
+	return slices.ContainsFunc(rules, func(rule NameRule) bool {
+		return strings.Contains(rule.Replacement, "$") || strings.Contains(operation, rule.Replacement)
+	})
+}
+
 // HasIgnoreRule reports whether a name rule of r ignores spans.
 func (r *IdentityRules) HasIgnoreRule() bool {
 	return slices.ContainsFunc(r.NameRules, func(rule NameRule) bool { return rule.IsIgnored })

@@ -16,6 +16,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/query/viewer"
 )
 
 // convertTrace decodes the output of an Encoder, whose buffer must stay small.
@@ -23,7 +24,7 @@ func convertTrace(t *testing.T, data []byte) (trace Trace) {
 	part, err := otlp.Normalize(data)
 	require.NoError(t, err)
 	var document []byte
-	encoder := Encoder{Rewriter: new(IDRewriter), Flush: func(output []byte) []byte {
+	encoder := Encoder{Rewriter: new(viewer.IDRewriter), Flush: func(output []byte) []byte {
 		require.Less(t, len(output), 512<<10)
 		document = append(document, output...)
 		return output[:0]
@@ -43,7 +44,7 @@ func TestMemoryOfAConversionIsIndependentOfTheFieldCount(t *testing.T) {
 	require.NoError(t, err)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	encoder := Encoder{Rewriter: new(IDRewriter), Flush: func(output []byte) []byte { return output[:0] }}
+	encoder := Encoder{Rewriter: new(viewer.IDRewriter), Flush: func(output []byte) []byte { return output[:0] }}
 	encoder.AppendSpans(nil, part)
 	matcher := Matcher{Query: Query{Tags: map[string]string{"list": "[]"}}}
 	require.Empty(t, maps.Collect(matcher.IterateMatches(part)))

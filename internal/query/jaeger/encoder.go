@@ -7,12 +7,14 @@ import (
 	"strconv"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/query/viewer"
+	"flowdedup/internal/query/wire"
 )
 
 // Encoder streams the JSON of the spans and of the processes of one Trace. Each method takes all parts of an
 // otlp.StoredTrace in order. Its memory is independent of the size of a span, except for the sorting of a map.
 type Encoder struct {
-	Rewriter *IDRewriter
+	Rewriter *viewer.IDRewriter
 	// ProcessTags are added to each process, and replace the attributes of their keys.
 	ProcessTags []otlp.Tag
 	// Flush is not nil.
@@ -28,7 +30,7 @@ func (e *Encoder) AppendSpans(output, part []byte) []byte {
 	for process := range iterateProcesses(part, nil) {
 		e.spanProcessCount++
 		for span := range process.iterateSpans {
-			edit := e.Rewriter.takeEdit(e.spanCount)
+			edit := e.Rewriter.TakeEdit(e.spanCount)
 			e.beginElement(&e.spanCount)
 			e.writeSpan(span, edit)
 		}
@@ -45,31 +47,31 @@ func (e *Encoder) AppendProcesses(output, part []byte) []byte {
 		e.writeString(`":{"serviceName":`, process.serviceName)
 		e.writeText(`,"tags":[`)
 		tagCount := 0
-		process.visitTags(func(tag storedTag) { e.writeTag(tag, &tagCount) })
+		process.visitTags(func(tag wire.Tag) { e.writeTag(tag, &tagCount) })
 		e.writeText("]}")
 	}
 	return e.output
 }
 
-func (e *Encoder) writeSpan(span *storedSpan, edit spanEdit) {
-	id := span.fields[spanIDField].data
-	if edit.id != 0 {
-		id = binary.BigEndian.AppendUint64(nil, edit.id)
+func (e *Encoder) writeSpan(span *storedSpan, edit viewer.SpanEdit) {
+	id := span.fields[wire.SpanIDField].Data
+	if edit.ID != 0 {
+		id = binary.BigEndian.AppendUint64(nil, edit.ID)
 	}
-	e.writeID(`{"traceID":`, span.fields[traceIDField].data)
+	e.writeID(`{"traceID":`, span.fields[wire.TraceIDField].Data)
 	e.writeID(`,"spanID":`, id)
-	e.writeString(`,"operationName":`, newString(span.fields[spanNameField].data))
+	e.writeString(`,"operationName":`, wire.NewString(span.fields[wire.SpanNameField].Data))
 	e.writeReferences(span, edit)
-	e.writeNumber(`,"startTime":`, span.fields[startTimeField].integer/1000)
+	e.writeNumber(`,"startTime":`, span.fields[wire.StartTimeField].Integer/1000)
 	e.writeNumber(`,"duration":`, uint64(span.getDuration().Microseconds()))
 	e.writeText(`,"tags":[`)
 	tagCount, logCount := 0, 0
-	writeTag := func(tag storedTag) { e.writeTag(tag, &tagCount) }
+	writeTag := func(tag wire.Tag) { e.writeTag(tag, &tagCount) }
 	span.visitTags(edit, writeTag)
 	e.writeText(`],"logs":[`)
-	for event := range span.iterateMessages(eventField) {
+	for event := range span.IterateMessages(wire.EventField) {
 		e.beginElement(&logCount)
-		e.writeNumber(`{"timestamp":`, event.getField(eventTimeField).integer/1000)
+		e.writeNumber(`{"timestamp":`, event.GetField(wire.EventTimeField).Integer/1000)
 		e.writeText(`,"fields":[`)
 		tagCount = 0
 		visitEventTags(event, writeTag)
@@ -79,7 +81,7 @@ func (e *Encoder) writeSpan(span *storedSpan, edit spanEdit) {
 	e.writeText(`"}`)
 }
 
-func (e *Encoder) writeReferences(span *storedSpan, edit spanEdit) {
+func (e *Encoder) writeReferences(span *storedSpan, edit viewer.SpanEdit) {
 	count := 0
 	writeReference := func(prefix string, traceID, spanID []byte) {
 		e.beginElement(&count)
@@ -88,44 +90,44 @@ func (e *Encoder) writeReferences(span *storedSpan, edit spanEdit) {
 		e.writeText("}")
 	}
 	e.writeText(`,"references":[`)
-	parentID := span.fields[parentIDField].data
-	if edit.parentID != 0 {
-		parentID = binary.BigEndian.AppendUint64(nil, edit.parentID)
+	parentID := span.fields[wire.ParentIDField].Data
+	if edit.ParentID != 0 {
+		parentID = binary.BigEndian.AppendUint64(nil, edit.ParentID)
 	}
 	if len(bytes.Trim(parentID, "\x00")) > 0 {
-		writeReference(`{"refType":"CHILD_OF","traceID":`, span.fields[traceIDField].data, parentID)
+		writeReference(`{"refType":"CHILD_OF","traceID":`, span.fields[wire.TraceIDField].Data, parentID)
 	}
-	for link := range span.iterateMessages(linkField) {
-		traceID, spanID := link.getField(traceIDField).data, link.getField(spanIDField).data
+	for link := range span.IterateMessages(wire.LinkField) {
+		traceID, spanID := link.GetField(wire.TraceIDField).Data, link.GetField(wire.SpanIDField).Data
 		writeReference(`{"refType":"FOLLOWS_FROM","traceID":`, traceID, spanID)
 	}
 	e.writeText("]")
 }
 
 // writeTag writes the next element of an array that has count tags.
-func (e *Encoder) writeTag(tag storedTag, count *int) {
+func (e *Encoder) writeTag(tag wire.Tag, count *int) {
 	// JavaScript rounds larger integers, so Jaeger writes them as strings.
 	const maxSafeInteger = 1<<53 - 1
 	typeName, isString := "string", true
-	switch integer := int64(tag.value.integer); tag.value.number {
-	case boolField:
+	switch integer := int64(tag.Value.Integer); tag.Value.Number {
+	case wire.BoolField:
 		typeName, isString = "bool", false
-	case intField:
+	case wire.IntField:
 		typeName, isString = "int64", integer > maxSafeInteger || integer < -maxSafeInteger
-	case doubleField:
+	case wire.DoubleField:
 		typeName, isString = "float64", false
-	case bytesField:
+	case wire.BytesField:
 		typeName = "binary"
 	}
 	e.beginElement(count)
-	e.writeString(`{"key":`, newString(tag.key))
+	e.writeString(`{"key":`, wire.NewString(tag.Key))
 	e.writeText(`,"type":"`)
 	e.writeText(typeName)
 	e.writeText(`","value":`)
 	if isString {
-		e.writeString("", tag.value)
+		e.writeString("", tag.Value)
 	} else {
-		e.output = tag.value.appendJSON(e.output, e.Flush)
+		e.output = tag.Value.AppendJSON(e.output, e.Flush)
 	}
 	e.writeText("}")
 }
@@ -150,13 +152,13 @@ func (e *Encoder) writeID(prefix string, id []byte) {
 	e.output = append(hex.AppendEncode(append(e.output, '"'), id), '"')
 }
 
-func (e *Encoder) writeString(prefix string, content value) {
+func (e *Encoder) writeString(prefix string, content wire.Value) {
 	e.writeText(prefix)
 	e.writeText(`"`)
-	if content.number == stringField {
-		e.output = e.Flush.AppendEscaped(e.output, content.data)
+	if content.Number == wire.StringField {
+		e.output = e.Flush.AppendEscaped(e.output, content.Data)
 	} else {
-		content.visitText(func(chunk []byte) { e.output = e.Flush.AppendEscaped(e.Flush(e.output), chunk) })
+		content.VisitText(func(chunk []byte) { e.output = e.Flush.AppendEscaped(e.Flush(e.output), chunk) })
 	}
 	e.writeText(`"`)
 }

@@ -6,53 +6,29 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/records"
+	"flowdedup/internal/query/viewer"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 
-// jaegerDefaultRange is the recent time that the Jaeger routes cover when a request names no range.
-const jaegerDefaultRange = 24 * time.Hour
-
 // listRecentNames returns the distinct results of getName, other than "", for the labels of recent flows.
-func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) (any, error) {
-	times := model.TimeRange{From: r.GetTime().Add(-jaegerDefaultRange), To: query.MaxTime}
-	buckets := query.AlignToBuckets(times, r.State.Settings)
-	names := map[string]bool{}
-	listNames := func(ctx context.Context, flows records.DecodedFlows) ([]string, error) {
-		distinct := map[string]bool{}
-		err := r.VisitWholeFlows(ctx, flows, func(_ *records.ShapedFlow, whole *shape.Shape) {
-			previous := ""
-			for index := range whole.Labels {
-				// Comparing a name that labels share is faster than hashing it, and it can have megabytes.
-				if name := getName(&whole.Labels[index]); name != previous {
-					distinct[name], previous = true, name
-				}
-			}
-		})
-		return slices.Collect(maps.Keys(distinct)), err
-	}
-	err := records.ScanShapes(ctx, &r.Reader, buckets, listNames, func(name string) error {
-		if name == "" || names[name] {
-			return nil
-		}
-		names[strings.Clone(name)] = true
-		return r.RetainMemory(ctx, query.EntryMemory+query.NameCopyCount*len(name))
-	})
-	return NewResponse(slices.Sorted(maps.Keys(names))...), err
+func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) ([]string, error) {
+	times := model.TimeRange{From: r.GetTime().Add(-viewer.DefaultRange), To: query.MaxTime}
+	names, err := viewer.FindNames(ctx, &r.Reader, times, getName)
+	return slices.Sorted(maps.Keys(names)), err
 }
 
-func (r *reader) getJaegerServices(ctx context.Context) (any, error) {
+func (r *reader) listServices(ctx context.Context) ([]string, error) {
 	return r.listRecentNames(ctx, func(label *shape.Label) string { return label.Service })
 }
 
-func (r *reader) getJaegerOperations(ctx context.Context) (any, error) {
+func (r *reader) listOperations(ctx context.Context) ([]string, error) {
 	service := r.Parameters.GetText("service")
 	return r.listRecentNames(ctx, func(label *shape.Label) string {
 		if label.Service != service {
@@ -62,11 +38,21 @@ func (r *reader) getJaegerOperations(ctx context.Context) (any, error) {
 	})
 }
 
+func (r *reader) getJaegerServices(ctx context.Context) (any, error) {
+	names, err := r.listServices(ctx)
+	return NewResponse(names...), err
+}
+
+func (r *reader) getJaegerOperations(ctx context.Context) (any, error) {
+	names, err := r.listOperations(ctx)
+	return NewResponse(names...), err
+}
+
 // getJaegerDependencies returns the calls between services. It estimates a flow's traces as those of
 // its newest bucket times its number of buckets, which is exact for a range of one bucket.
 func (r *reader) getJaegerDependencies(ctx context.Context) (any, error) {
 	end := model.Time(r.Parameters.GetCount("endTs", int(r.GetTime())))
-	length := model.Time(r.Parameters.GetCount("lookback", int(jaegerDefaultRange.Milliseconds())))
+	length := model.Time(r.Parameters.GetCount("lookback", int(viewer.DefaultRange.Milliseconds())))
 	if r.Parameters.Err != nil {
 		return nil, r.Parameters.Err
 	}

@@ -1,8 +1,8 @@
 // Package jaeger serves the routes of Jaeger's HTTP query API that Grafana's Jaeger data source reads.
 //
-// The grafana files have the routes. A search selects flows by their shapes, and then tests the spans of their
-// representatives and linked traces with a Matcher. Encoder converts stored traces to Jaeger's JSON model, following
-// the OpenTelemetry mapping to non-OTLP formats. Matcher and Encoder do no I/O.
+// The grafana files and api_v3.go have the routes. A search takes its candidates from the search index (prefilter.go),
+// and then tests their spans with a Matcher. Encoder converts stored traces to Jaeger's JSON model, following the
+// OpenTelemetry mapping to non-OTLP formats. Matcher and Encoder do no I/O.
 package jaeger
 
 // Response is the envelope of every route.

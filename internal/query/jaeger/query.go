@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/query/viewer"
+	"flowdedup/internal/query/wire"
 )
 
 // Query holds the conditions of a search that need span bodies. Zero fields select every span.
@@ -21,7 +23,7 @@ func (q *Query) MatchesDuration(duration time.Duration) bool {
 
 // NeedsRewriter reports whether q has a condition on a tag that an IDRewriter adds.
 func (q *Query) NeedsRewriter() bool {
-	_, isCondition := q.Tags[sharedIDKey]
+	_, isCondition := q.Tags[viewer.SharedIDKey]
 	return isCondition
 }
 
@@ -29,7 +31,7 @@ func (q *Query) NeedsRewriter() bool {
 type Matcher struct {
 	Query
 	// Rewriter and ProcessTags are as in Encoder. Rewriter may be nil unless Query.NeedsRewriter.
-	Rewriter    *IDRewriter
+	Rewriter    *viewer.IDRewriter
 	ProcessTags []otlp.Tag
 	Service     string
 
@@ -42,21 +44,21 @@ func (m *Matcher) IterateMatches(part []byte) iter.Seq2[int, bool] {
 	return func(yield func(index int, hasService bool) bool) {
 		// These disjoint sets have the keys of the satisfied conditions.
 		processKeys, spanKeys := map[string]bool{}, map[string]bool{}
-		matchTag := func(tag storedTag, keys map[string]bool) {
-			text, isCondition := m.Tags[string(tag.key)]
-			if isCondition && !processKeys[string(tag.key)] && !keys[string(tag.key)] && tag.value.matchesText(text) {
-				keys[string(tag.key)] = true
+		matchTag := func(tag wire.Tag, keys map[string]bool) {
+			text, isCondition := m.Tags[string(tag.Key)]
+			if isCondition && !processKeys[string(tag.Key)] && !keys[string(tag.Key)] && tag.Value.MatchesText(text) {
+				keys[string(tag.Key)] = true
 			}
 		}
-		matchSpanTag := func(tag storedTag) { matchTag(tag, spanKeys) }
+		matchSpanTag := func(tag wire.Tag) { matchTag(tag, spanKeys) }
 		hasAllTags := func() bool { return len(processKeys)+len(spanKeys) == len(m.Tags) }
 		index := -1
 		for process := range iterateProcesses(part, m.ProcessTags) {
 			clear(processKeys)
-			process.visitTags(func(tag storedTag) { matchTag(tag, processKeys) })
-			hasService := process.serviceName.hasText(m.Service)
+			process.visitTags(func(tag wire.Tag) { matchTag(tag, processKeys) })
+			hasService := process.serviceName.HasText(m.Service)
 			for span := range process.iterateSpans {
-				edit := m.Rewriter.takeEdit(m.spanCount)
+				edit := m.Rewriter.TakeEdit(m.spanCount)
 				index, m.spanCount = index+1, m.spanCount+1
 				if !m.MatchesDuration(span.getDuration()) {
 					continue
@@ -64,7 +66,7 @@ func (m *Matcher) IterateMatches(part []byte) iter.Seq2[int, bool] {
 				clear(spanKeys)
 				if !hasAllTags() {
 					span.visitTags(edit, matchSpanTag)
-					for event := range span.iterateMessages(eventField) {
+					for event := range span.IterateMessages(wire.EventField) {
 						visitEventTags(event, matchSpanTag)
 					}
 				}

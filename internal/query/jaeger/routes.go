@@ -18,4 +18,8 @@ func RegisterRoutes(handler *query.Handler) {
 	router.HandleStream("GET /api/traces", (*reader).streamJaegerSearch)
 	router.HandleStream("GET /api/traces/{trace_id}", (*reader).streamJaegerTrace)
 	router.HandleJSON("GET /api/dependencies", (*reader).getJaegerDependencies)
+	router.HandleJSON("GET /api/v3/services", (*reader).getV3Services)
+	router.HandleJSON("GET /api/v3/operations", (*reader).getV3Operations)
+	router.HandleStream("GET /api/v3/traces", (*reader).streamV3Search)
+	router.HandleStream("GET /api/v3/traces/{trace_id}", (*reader).streamV3Trace)
 }

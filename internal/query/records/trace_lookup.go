@@ -35,7 +35,7 @@ func (r *Reader) ReadTrace(
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(memberships, compareMemberships)
+	slices.SortStableFunc(memberships, CompareMemberships)
 	for _, starts := range startRanges {
 		for _, membership := range memberships {
 			if starts.Contains(membership.Member.Trace.Start) {
@@ -81,7 +81,9 @@ func recoverTrace(ctx context.Context, r *query.Request, id model.TraceID, start
 	return trace, nil
 }
 
-func compareMemberships(left, right registry.Membership) int {
+// CompareMemberships orders by window. Within one, the trace's own record is first, and then the group that it joined
+// first.
+func CompareMemberships(left, right registry.Membership) int {
 	getRank := func(membership registry.Membership) model.Time {
 		if membership.IsRepresentative {
 			return 0

@@ -19,6 +19,6 @@ func TestOwnRecordPrecedesTheGroupsOfAWindow(t *testing.T) {
 		newMembership(1, 30, true), newMembership(1, 10, false), newMembership(1, 20, false), newMembership(2, 5, true),
 	}
 	memberships := []registry.Membership{expected[3], expected[2], expected[1], expected[0]}
-	slices.SortFunc(memberships, compareMemberships)
+	slices.SortFunc(memberships, CompareMemberships)
 	require.Equal(t, expected, memberships)
 }

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -29,8 +27,10 @@ func getRole(membership registry.Membership) api.TraceRole {
 }
 
 // FindMemberships returns a membership of each of traces that has not expired: that of its own record, or else that of
-// its kept record, or else one of a linked trace.
-func FindMemberships(ctx context.Context, r *query.Request, traces []model.TraceKey) ([]registry.Membership, error) {
+// its kept record, or else one of a linked trace. Unless isSelected is nil, only the records that it selects count.
+func FindMemberships(
+	ctx context.Context, r *query.Request, traces []model.TraceKey, isSelected func(registry.RecordKey) bool,
+) ([]registry.Membership, error) {
 	if len(traces) == 0 {
 		return nil, nil
 	}
@@ -41,6 +41,9 @@ func FindMemberships(ctx context.Context, r *query.Request, traces []model.Trace
 	memberships, err := r.FindTrace(ctx, ids...)
 	preferred := map[model.TraceKey]registry.Membership{}
 	for _, membership := range memberships {
+		if isSelected != nil && !isSelected(membership.Member.Record) {
+			continue
+		}
 		other, hasOther := preferred[membership.Member.Trace]
 		if !hasOther || membership.IsRepresentative || membership.IsKept && !other.IsRepresentative {
 			preferred[membership.Member.Trace] = membership
@@ -60,28 +63,26 @@ func VisitTraces(
 	ctx context.Context, r *query.Request, memberships []registry.Membership,
 	visit func(index int, trace otlp.StoredTrace) error,
 ) error {
-	const concurrency = 8
-	defer r.FreeMemory(query.TracePageMemory)
-	if err := r.RetainMemory(ctx, query.TracePageMemory); err != nil {
-		return err
-	}
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(concurrency)
+	shardCount := r.State.Settings.ShardCount
+	indexes, traces := make([][]int, shardCount), make([][]model.TraceKey, shardCount)
 	for index, membership := range memberships {
-		reads.Go(func() error {
+		shard := membership.Member.Record.Fingerprint.GetShard(shardCount)
+		indexes[shard], traces[shard] = append(indexes[shard], index), append(traces[shard], membership.Member.Trace)
+	}
+	source := func(ctx context.Context, shard model.Shard, _ func([]struct{}) error) error {
+		remaining := indexes[shard]
+		return r.Registry.VisitTraceData(ctx, shard, traces[shard], func(trace otlp.StoredTrace) error {
 			defer r.RecordProgress()
-			trace, err := r.Registry.GetTrace(ctx, membership.Member)
-			if err != nil {
-				return err
-			}
+			index := remaining[0]
+			remaining = remaining[1:]
 			return visit(index, trace)
 		})
 	}
-	return reads.Wait()
+	return query.ScanShards(ctx, r, query.UnorderedScan, source, nil)
 }
 
 func (r *reader) describeTraces(ctx context.Context, traces []model.TraceKey) ([]api.FoundTrace, error) {
-	memberships, err := FindMemberships(ctx, &r.Request, traces)
+	memberships, err := FindMemberships(ctx, &r.Request, traces, nil)
 	if err == nil {
 		err = r.RetainMemory(ctx, len(memberships)*query.RecordMemory)
 	}

@@ -1,4 +1,4 @@
-package jaeger
+package viewer
 
 import (
 	"cmp"
@@ -10,20 +10,20 @@ import (
 	"flowdedup/internal/shape"
 )
 
-// sharedIDKey is the tag that has the stored ID of a span whose ID was replaced.
-const sharedIDKey = "flowdedup.shared_span_id"
+// SharedIDKey is the tag that has the stored ID of a span whose ID was replaced.
+const SharedIDKey = "flowdedup.shared_span_id"
 
-// IDRewriter gives distinct IDs to the spans of one trace that share an ID, and updates the references to them. The
-// readers of Jaeger's model identify a span by its ID alone.
+// IDRewriter gives distinct IDs to the spans of one trace that share an ID, and updates the references to them.
+// Viewers identify a span by its ID alone.
 type IDRewriter struct {
 	// edits is empty if all IDs are distinct.
-	edits []spanEdit
+	edits []SpanEdit
 }
 
-// spanEdit holds the ID and the parent ID of the span at position in stored order. Zero means unchanged.
-type spanEdit struct {
+// SpanEdit holds the ID and the parent ID of the span at position in stored order. Zero means unchanged.
+type SpanEdit struct {
 	position     int
-	id, parentID uint64
+	ID, ParentID uint64
 }
 
 // The memory for each span, for each that shares its ID or is a child of one that does, and for each service of those.
@@ -73,7 +73,7 @@ func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(si
 			services[service], keptSize = service, keptSize+serviceMemory+len(service)
 		}
 		span.Name, span.Operation, span.Service = "", "", service
-		spans, rewriter.edits = append(spans, *span), append(rewriter.edits, spanEdit{position: position})
+		spans, rewriter.edits = append(spans, *span), append(rewriter.edits, SpanEdit{position: position})
 		return keptSize
 	})
 	rewriter.assignIDs(spans, ids)
@@ -94,19 +94,19 @@ func (r *IDRewriter) assignIDs(spans []otlp.SpanDescription, usedIDs []uint64) {
 		}
 		isTaken[id] = true
 		if id != span.ID {
-			r.edits[index].id = id
+			r.edits[index].ID = id
 		}
 	}
 	for index, parent := range parents {
 		if parent >= 0 {
-			r.edits[index].parentID = cmp.Or(r.edits[parent].id, spans[parent].ID)
+			r.edits[index].ParentID = cmp.Or(r.edits[parent].ID, spans[parent].ID)
 		}
 	}
 }
 
-// takeEdit returns the edit of the span at position in stored order. The positions of successive calls must ascend.
+// TakeEdit returns the edit of the span at position in stored order. The positions of successive calls must ascend.
 // A nil rewriter has no edits.
-func (r *IDRewriter) takeEdit(position int) (edit spanEdit) {
+func (r *IDRewriter) TakeEdit(position int) (edit SpanEdit) {
 	if r != nil && len(r.edits) > 0 && r.edits[0].position == position {
 		edit, r.edits = r.edits[0], r.edits[1:]
 	}
