@@ -169,14 +169,16 @@ func TestTempoSearchAnswersTheQueriesOfGrafanasBuilder(t *testing.T) {
 			"serviceStats":{"shop":{"spanCount":1,"errorCount":0},"bank":{"spanCount":3,"errorCount":1}},
 			"spanSets":[{"matched":2,"spans":[{"spanID":"0000000000000002","name":"charge","startTimeUnixNano":"START",
 			"durationNanos":"1000000","attributes":[{"key":"status","value":{"stringValue":"unset"}},
-			{"key":"a/code","value":{"intValue":"200"}}]}]}]}]}`, regexp.MustCompile(`"\d{18,19}"`).ReplaceAllString(body, `"START"`))
+			{"key":"a/code","value":{"intValue":"200"}}]}]}]}]}`,
+			regexp.MustCompile(`"\d{18,19}"`).ReplaceAllString(body, `"START"`))
 		_, body = requestPath(t, c, "/tempo/api/search", "q", `{span.a/code=503 || span.a/code="none"}`)
 		assert.Contains(t, body, `{"stringValue":"503"}`, "a key has one type in a response")
 
 		for _, test := range [][]string{
 			{"search", "q", "{traceDuration>1s}", "traceDuration"}, {"search", "q", `{link.a="b"}`, "link.a"},
 			{"search", "q", "{} | select(name)", "pipeline"}, {"search", "q", "{} >> {}", "structural"},
-			{"search", "tags", "a=b", "tags"}, {"search", "limit", "1001", "1000"}, {"search", "end", "1800000000000", "seconds"},
+			{"search", "tags", "a=b", "tags"}, {"search", "limit", "1001", "1000"},
+			{"search", "end", "1800000000000", "seconds"},
 			{"metrics/query_range", "q", "{} | rate()", "metrics"}, {"v2/search/tag/rootName/values", "q", "", "rootName"},
 		} {
 			statusCode, body := requestPath(t, c, "/tempo/api/"+test[0], test[1], test[2])
@@ -207,7 +209,8 @@ func TestViewersListTagsAndNames(t *testing.T) {
 			{"v2/search/tag/name/values", bank, `{"tagValues":[{"type":"string","value":"charge"}]}`},
 			{"v2/search/tag/span.a/code/values", bank,
 				`{"tagValues":[{"type":"int","value":"200"},{"type":"int","value":"503"},{"type":"string","value":"none"}]}`},
-			{"v2/search/tag/.tier/values", shop, `{"tagValues":[{"type":"float","value":"2.5"},{"type":"string","value":"gold"}]}`},
+			{"v2/search/tag/.tier/values", shop,
+				`{"tagValues":[{"type":"float","value":"2.5"},{"type":"string","value":"gold"}]}`},
 			{"v2/search/tag/resource.tier/values", shop, `{"tagValues":[]}`},
 		} {
 			_, body := requestPath(t, c, "/tempo/api/"+test.path, "q", test.filter)
@@ -217,7 +220,8 @@ func TestViewersListTagsAndNames(t *testing.T) {
 		assert.JSONEq(t, `{"services":["bank","cron","service","shop"]}`, body)
 		_, body = requestPath(t, c, "/api/v3/operations", "service", "shop")
 		assert.JSONEq(t, `{"operations":[{"name":"GET /orders/{id}","spanKind":""},{"name":"refund","spanKind":""}]}`, body)
-		_, body = requestPath(t, c, "/api/v3/traces", "query.service_name", "shop", "query.operation_name", "GET /orders/{id}")
+		_, body = requestPath(t, c, "/api/v3/traces",
+			"query.service_name", "shop", "query.operation_name", "GET /orders/{id}")
 		assert.Equal(t, 4, strings.Count(body, `"traceId":"`+harness.NewTraceID(1).String()), body)
 		assert.Equal(t, 4, strings.Count(body, `"traceId":`))
 		assert.Len(t, searchTraces(t, c, "tag", "key:cmF3"), 1, "bytes are shown as base64")

@@ -173,7 +173,7 @@ func (u *upgrade) checkReads(start time.Time) {
 			"/api/traces?start=%d&end=%[1]d&limit=100000&tag=flowdedup.fingerprint:%s",
 			sample.WindowStart.UnixMicro(), sample.Fingerprint))
 		require.Equal(u.t, http.StatusOK, statusCode, "Jaeger's search of %s: %s", node.ID, body)
-		require.Equal(u.t, 1, strings.Count(string(body), `{"traceID":"`+sample.TraceID.String()+`","spans"`), node.ID)
+		require.Equal(u.t, 1, strings.Count(body, `{"traceID":"`+sample.TraceID.String()+`","spans"`), node.ID)
 	}
 }
 

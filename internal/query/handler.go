@@ -2,8 +2,8 @@
 //
 // This package has what all routes share. Handler routes a request and turns its error into a status. A read gets a
 // Request, with the current cluster state, the parsed Parameters and its part of the read budget, reads the shards
-// with ScanShards, and writes to a ResponseStream. The routes are in the packages records, analysis, jaeger and admin,
-// whose RegisterRoutes functions add them to a Handler.
+// with ScanShards, and writes to a ResponseStream. The routes are in the packages records, analysis, jaeger, tempo
+// and admin, whose RegisterRoutes functions add them to a Handler.
 //
 // Invariants:
 //   - An answer is complete or it is an error. A failure before the first byte gives 503; a later one

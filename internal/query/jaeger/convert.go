@@ -32,7 +32,8 @@ type storedProcess struct {
 func iterateProcesses(part wire.Message, addedTags []otlp.Tag) iter.Seq[*storedProcess] {
 	return func(yield func(*storedProcess) bool) {
 		for container := range part.IterateMessages(wire.ResourceSpansField) {
-			process := storedProcess{container: container, resource: container.GetField(wire.HeaderField).Data, addedTags: addedTags}
+			resource := container.GetField(wire.HeaderField).Data
+			process := storedProcess{container: container, resource: resource, addedTags: addedTags}
 			process.serviceName, process.serviceIndex = wire.FindServiceName(process.resource)
 			if !yield(&process) {
 				return
@@ -61,7 +62,8 @@ func (p *storedProcess) iterateSpans(yield func(*storedSpan) bool) {
 	var span storedSpan
 	for container := range p.container.IterateMessages(wire.ChildField) {
 		scope := container.GetField(wire.HeaderField).Data
-		span.scopeName, span.scopeVersion = scope.GetField(wire.ScopeNameField).Data, scope.GetField(wire.ScopeVersionField).Data
+		span.scopeName = scope.GetField(wire.ScopeNameField).Data
+		span.scopeVersion = scope.GetField(wire.ScopeVersionField).Data
 		for span.Message = range container.IterateMessages(wire.ChildField) {
 			clear(span.fields[:])
 			for rest := span.Message; len(rest) > 0; {

@@ -36,7 +36,8 @@ func (r *reader) writeJaegerTrace(ctx context.Context, output *query.ResponseStr
 	output.AppendText(`{"traceID":"` + trace.Member.Trace.ID.String() + `","spans":[`)
 	var writeError error
 	encoder := Encoder{
-		Rewriter: rewriter, ProcessTags: viewer.ListResourceTags(trace, r.State.Settings), Flush: output.NewFlusher(&writeError),
+		Rewriter: rewriter, ProcessTags: viewer.ListResourceTags(trace, r.State.Settings),
+		Flush: output.NewFlusher(&writeError),
 	}
 	writeParts := func(appendPart func(output, part []byte) []byte) error {
 		return trace.Spans.VisitParts(records.MaxPartSize, func(part []byte) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"flowdedup/internal/otlp"
@@ -19,11 +20,11 @@ import (
 var unfilterableKeys = []string{
 	"otel.status_description", "otel.scope.name", "otel.scope.version", "w3c.tracestate", string(eventNameKey),
 	"otel.dropped_attributes_count", "otel.dropped_events_count", "otel.dropped_links_count",
-	viewer.SharedIDKey, api.FingerprintKey, api.BucketKey,
+	viewer.SharedIDKey, api.BucketKey,
 }
 
-// buildPrefilter returns a filter that every matching span satisfies. It omits each condition that the filter language
-// cannot express within its limits.
+// buildPrefilter returns a filter that every matching span satisfies, unless addFlowMembers finds its trace. It omits
+// each condition that the filter language cannot express within its limits.
 func (s *traceSearch) buildPrefilter(identity model.IdentityHistory) string {
 	var conditions []string
 	formatFilter := func(conditions []string) string { return "{" + strings.Join(conditions, " && ") + "}" }
@@ -40,6 +41,9 @@ func (s *traceSearch) buildPrefilter(identity model.IdentityHistory) string {
 	// A span without valid times has the duration zero in Jaeger's model, but satisfies no comparison of a filter.
 	if s.spans.MinDuration > 0 {
 		addCondition("duration >= " + s.spans.MinDuration.String())
+		if s.spans.MaxDuration > 0 {
+			addCondition("duration < " + (s.spans.MaxDuration + time.Microsecond).String())
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.spans.Tags)) {
 		addCondition(listTagComparisons(key, s.spans.Tags[key])...)

@@ -3,7 +3,6 @@ package jaeger
 import (
 	"math"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
@@ -11,10 +10,9 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/query"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/viewer"
 	"flowdedup/internal/query/wire"
-	"flowdedup/internal/store/registry"
 )
 
 func matchPrefilter(t *testing.T, search *traceSearch, data []byte, rules ...model.NameRule) bool {
@@ -26,7 +24,8 @@ func matchPrefilter(t *testing.T, search *traceSearch, data []byte, rules ...mod
 func TestPrefilterAcceptsEveryTagThatIsShown(t *testing.T) {
 	values := []any{
 		"visa", "", "12", "a \"b\"\\\n", "\xff", "[x", true, false, 0, -7, math.MaxInt64, 1<<53 + 1, 0.1, 200.0, 1e300,
-		float64(1 << 62), 5e-324, math.NaN(), math.Inf(-1), []byte("raw"), []byte{}, nil, []any{1, "a"}, map[string]any{"a": 1},
+		float64(1 << 62), 5e-324, math.NaN(), math.Inf(-1), []byte("raw"), []byte{}, nil,
+		[]any{1, "a"}, map[string]any{"a": 1},
 	}
 	for index, value := range values {
 		traces := ptrace.NewTraces()
@@ -61,8 +60,7 @@ func TestPrefilterAcceptsEveryTagThatIsShown(t *testing.T) {
 			tags := map[string]string{string(tag.Key): getText(tag.Value)}
 			require.True(t, matchPrefilter(t, &traceSearch{spans: Query{Tags: tags}}, data), "%q", tags)
 		}
-		recordTags := query.ListRecordTags(registry.RecordKey{}, model.Settings{Bucket: time.Second})
-		for process := range iterateProcesses(part, recordTags) {
+		for process := range iterateProcesses(part, []otlp.Tag{{Key: api.BucketKey, Value: "2027"}}) {
 			require.True(t, matchPrefilter(t, &traceSearch{service: getText(process.serviceName)}, data), value)
 			process.visitTags(checkTag)
 			for span := range process.iterateSpans {

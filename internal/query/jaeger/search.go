@@ -87,13 +87,45 @@ func (s *traceSearch) searchIndex(ctx context.Context) error {
 	for {
 		candidates, err := search.ListMatches(ctx, &s.Request, selection)
 		if err == nil {
+			candidates, err = s.addFlowMembers(ctx, selection, candidates)
+		}
+		if err == nil {
 			err = s.addMatches(ctx, candidates)
 		}
 		if err != nil || len(candidates) < selection.Limit || len(s.matches) >= s.limit {
 			return err
 		}
-		selection.Before, selection.Limit = candidates[len(candidates)-1], min(growthFactor*selection.Limit, maxCandidateCount)
+		selection.Before = candidates[len(candidates)-1]
+		selection.Limit = min(growthFactor*selection.Limit, maxCandidateCount)
 	}
+}
+
+// addFlowMembers merges the members of the flow that the tag api.FingerprintKey names into candidates, the result of
+// selection. That tag comes from a trace's record, so the index lacks it.
+func (s *traceSearch) addFlowMembers(
+	ctx context.Context, selection storesearch.Query, candidates []model.TraceKey,
+) ([]model.TraceKey, error) {
+	var fingerprint model.Fingerprint
+	if isValid := fingerprint.UnmarshalText([]byte(s.spans.Tags[api.FingerprintKey])) == nil; !isValid {
+		return candidates, nil
+	}
+	flow, err := s.Registry.GetFlow(ctx, fingerprint)
+	if flow == nil {
+		return candidates, err
+	}
+	keys := slices.Collect(s.ListKeysNewestFirst(flow, model.TimeRange{From: s.retainedFrom, To: query.MaxTime}))
+	err = s.VisitKeys(ctx, keys, registry.WithMembers, func(record *registry.Record) error {
+		return s.Registry.VisitMembers(ctx, record, func(members []model.TraceKey) error {
+			s.RecordProgress()
+			for _, member := range members {
+				if selection.Includes(member) {
+					candidates = selection.AddMatch(candidates, member)
+				}
+			}
+			return nil
+		})
+	})
+	return candidates, err
 }
 
 // addMatches appends the matching candidates to s.matches. It keeps no spans, which bounds its memory.

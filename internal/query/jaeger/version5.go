@@ -35,7 +35,9 @@ func (s *traceSearch) searchAdditions(ctx context.Context) error {
 
 // searchShard follows the additions of shard backward until it has s.limit matches, or reaches the start of the range,
 // before which no trace of the range can have been stored. It is safe for concurrent use.
-func (s *traceSearch) searchShard(ctx context.Context, shard model.Shard, emit func([]registry.Membership) error) error {
+func (s *traceSearch) searchShard(
+	ctx context.Context, shard model.Shard, emit func([]registry.Membership) error,
+) error {
 	summary, err := s.Registry.GetSummary(ctx, shard, model.TimeRange{})
 	if err != nil {
 		return err

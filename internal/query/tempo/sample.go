@@ -62,7 +62,7 @@ func (r *reader) findSample(ctx context.Context, selection suggestionQuery) ([]r
 	return r.findNewestMatches(ctx, everySpan, selection.times, sampleTraceCount)
 }
 
-// collectSuggestions returns what suggest adds for the matching spans of a sample, up to selection.limit for each class.
+// collectSuggestions returns what suggest adds for the matching spans of a sample, up to selection.limit per class.
 func (r *reader) collectSuggestions(
 	ctx context.Context, selection suggestionQuery, suggest func(span *storedSpan, add func(class string, text []byte)),
 ) (suggestionSet, error) {

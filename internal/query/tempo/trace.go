@@ -67,8 +67,8 @@ func (r *reader) streamV2Trace(ctx context.Context, output *query.ResponseStream
 	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlp.Flusher.AppendResourceSpansProtoJSON)
 }
 
-// writeV2Protobuf writes each part as an occurrence of traceField. A decoder merges those, so the size of the trace need
-// not be known in advance.
+// writeV2Protobuf writes each part as an occurrence of traceField. A decoder merges those, so the size of the trace
+// need not be known in advance.
 func (r *reader) writeV2Protobuf(ctx context.Context, output *query.ResponseStream, trace *records.Trace) error {
 	appendPrefix := func(number protowire.Number, wireType protowire.Type, value int) {
 		output.Buffer = protowire.AppendVarint(protowire.AppendTag(output.Buffer, number, wireType), uint64(value))

@@ -11,27 +11,48 @@ import (
 const (
 	ResourceSpansField = 1
 	// ResourceSpans and ScopeSpans have the same layout.
-	HeaderField, ChildField = 1, 2
+	HeaderField = 1
+	ChildField  = 2
 
-	ResourceAttributeField            = 1
-	ScopeNameField, ScopeVersionField = 1, 2
+	ResourceAttributeField = 1
+	ScopeNameField         = 1
+	ScopeVersionField      = 2
 
-	TraceIDField, SpanIDField                 = 1, 2 // in Span and Link
-	TraceStateField, ParentIDField            = 3, 4
-	SpanNameField, SpanKindField              = 5, 6
-	StartTimeField, EndTimeField              = 7, 8
-	SpanAttributeField, EventField, LinkField = 9, 11, 13
-	StatusField                               = 15
+	// Span and Link have the same ID fields.
+	TraceIDField       = 1
+	SpanIDField        = 2
+	TraceStateField    = 3
+	ParentIDField      = 4
+	SpanNameField      = 5
+	SpanKindField      = 6
+	StartTimeField     = 7
+	EndTimeField       = 8
+	SpanAttributeField = 9
+	EventField         = 11
+	LinkField          = 13
+	StatusField        = 15
 
-	DroppedAttributesField, DroppedEventsField, DroppedLinksField = 10, 12, 14
+	DroppedAttributesField = 10
+	DroppedEventsField     = 12
+	DroppedLinksField      = 14
 
-	EventTimeField, EventNameField, EventAttributeField = 1, 2, 3
-	StatusMessageField, StatusCodeField                 = 2, 3
+	EventTimeField      = 1
+	EventNameField      = 2
+	EventAttributeField = 3
+	StatusMessageField  = 2
+	StatusCodeField     = 3
 
-	KeyField, ValueField = 1, 2
-	ElementField         = 1 // in ArrayValue and KeyValueList
+	KeyField     = 1
+	ValueField   = 2
+	ElementField = 1 // in ArrayValue and KeyValueList
 
-	StringField, BoolField, IntField, DoubleField, ArrayField, MapField, BytesField = 1, 2, 3, 4, 5, 6, 7
+	StringField = 1
+	BoolField   = 2
+	IntField    = 3
+	DoubleField = 4
+	ArrayField  = 5
+	MapField    = 6
+	BytesField  = 7
 )
 
 // Message is a valid message in the normal form of package otlp. It is read in place, because a decoded event or

@@ -34,7 +34,8 @@ type page struct {
 // CompareNewestFirst defines the order of matches.
 func CompareNewestFirst(left, right model.TraceKey) int { return right.Compare(left) }
 
-func (q *Query) includes(trace model.TraceKey) bool {
+// Includes reports whether trace is in the range of q.
+func (q *Query) Includes(trace model.TraceKey) bool {
 	return trace.Compare(q.Oldest) >= 0 && trace.Compare(q.Before) < 0
 }
 

@@ -121,12 +121,12 @@ func (s *scan) selectGroups(segments []registry.SearchSegment) []uint64 {
 func (s *scan) scanTraces(traces []model.TraceKey, groups uint64) {
 	var candidates []model.TraceKey
 	for index, trace := range traces {
-		if groups>>(index/groupLength)&1 != 0 && trace.Start != 0 && s.includes(trace) {
+		if groups>>(index/groupLength)&1 != 0 && trace.Start != 0 && s.Includes(trace) {
 			candidates = append(candidates, trace)
 		}
 	}
 	slices.SortFunc(candidates, CompareNewestFirst)
-	for len(candidates) > 0 && s.includes(candidates[0]) {
+	for len(candidates) > 0 && s.Includes(candidates[0]) {
 		batch := candidates[:min(len(candidates), s.batchSize)]
 		candidates, s.batchSize = candidates[len(batch):], min(2*s.batchSize, segmentLength)
 		s.VisitTraces(batch, func(index int, trace otlp.StoredTrace) error {
