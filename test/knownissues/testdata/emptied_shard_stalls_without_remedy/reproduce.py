@@ -5,12 +5,14 @@
 import os, shutil, signal, sys, time
 from operator_cluster import Cluster, build_span, log_message, run_main
 
+FLOW_COUNT = 100
+
 
 def reproduce_bug() -> bool:
     with Cluster() as cluster:
         nodes = cluster.start_nodes(8)
         survivor, emptied, emptied_ids = nodes[0], nodes[3:], [node.id for node in nodes[3:]]
-        survivor.send_spans([build_span(os.urandom(16).hex(), 1, 0, f"flow-{index}") for index in range(100)])
+        survivor.send_spans([build_span(os.urandom(16).hex(), 1, 0, f"flow-{index}") for index in range(FLOW_COUNT)])
         survivor.wait_until_sealed()
         time.sleep(20)  # Replicas are still being balanced.
         survivor.require_command("status", "--wait")
@@ -27,7 +29,12 @@ def reproduce_bug() -> bool:
             survivor.declare_emptied_nodes_lost()
         is_sealed = survivor.wait_until_sealed(is_required=False)
         log_message(survivor.describe_status())
-        return not is_sealed or not survivor.list_buckets()[0]["may_have_lost_spans"]
+        if not is_sealed:
+            return True
+        # The balancer occasionally leaves every shard a replica on one of the three survivors. All records then remain.
+        record_count = len(survivor.list_records())
+        log_message(record_count, "of", FLOW_COUNT, "records remain")
+        return record_count < FLOW_COUNT and not survivor.list_buckets()[0]["may_have_lost_spans"]
 
 
 run_main(reproduce_bug)
