@@ -50,7 +50,9 @@ func (f *archiveFixture) runStep(elapsed time.Duration, cursor model.Time) *stat
 
 func TestArchiveGetsTimeAfterTheCursorHasJumped(t *testing.T) {
 	f, cursor := newArchiveFixture(), archiveOrigin+60*minute
+	f.current.CheckpointTime = archiveOrigin + minute
 	require.Empty(t, f.runStep(time.Hour, cursor).Missed)
+	require.NotZero(t, f.current.CheckpointTime, "the checkpoint is later than the start of a replay")
 	require.Equal(t, f.current.Settings.GetEpoch(archiveOrigin), f.current.GetBodyWatermark())
 	require.Equal(t, f.current.GetBodyWatermark(), f.current.GetIndexWatermark())
 	f.nodes["a"].status.Archive.Uploaded = []model.TimeRange{{From: archiveOrigin + minute, To: cursor - 10*minute}}

@@ -232,8 +232,9 @@ func (s *State) GetReplayWatermark() model.Epoch {
 // AdvanceIndexWatermark releases the indexes that neither a takeover nor a fetch needs. It gives up a checkpoint that
 // is so old that a replay needs fewer indexes. s must not be published yet.
 func (s *State) AdvanceIndexWatermark() {
-	replayed, checkpoint := s.GetReplayWatermark(), s.Settings.GetEpoch(s.CheckpointTime)
-	s.IndexWatermark = max(s.GetIndexWatermark(), min(max(replayed, checkpoint), s.GetBodyWatermark()))
+	// A replay starts at IndexWatermark, which the archive can delay.
+	replayed, checkpoint := min(s.GetReplayWatermark(), s.GetBodyWatermark()), s.Settings.GetEpoch(s.CheckpointTime)
+	s.IndexWatermark = max(s.GetIndexWatermark(), replayed, min(checkpoint, s.GetBodyWatermark()))
 	if s.CheckpointTime != 0 && checkpoint < replayed {
 		s.clearCheckpoints()
 	}
