@@ -16,14 +16,11 @@ func (m *machine) getLatePeriod(t model.Time) model.TimeRange {
 	return model.TimeRange{From: t - t%length, To: t - t%length + length}
 }
 
-func (m *machine) addLateCount(bucket model.Time, late *model.LateCount) {
-	addToRow := func(t table, start model.Time) {
-		rowKey, sum := append(newKey(t).addTime(start), late.Service...), model.LateCount{Service: late.Service}
-		m.getValue(rowKey, &sum)
-		sum.Merge(late)
-		m.batch.Set(rowKey, codec.Encode(&sum))
+func (m *machine) addLateCounts(bucket model.Time, counts []model.LateCount) {
+	if len(counts) == 0 {
+		return
 	}
-	addToRow(lateTable, bucket)
+	m.addToLateRows(newKey(lateTable).addTime(bucket), counts)
 	if m.State.FormatVersion < formatVersion {
 		return
 	}
@@ -31,7 +28,30 @@ func (m *machine) addLateCount(bucket model.Time, late *model.LateCount) {
 		m.State.LateSumsFrom = m.getLatePeriod(slices.Max(m.cursors)).To
 	}
 	if start := m.getLatePeriod(bucket).From; start >= max(m.State.LateSumsFrom, m.State.ExpiredBefore) {
-		addToRow(lateSumTable, start)
+		m.addToLateRows(newKey(lateSumTable).addTime(start), counts)
+	}
+}
+
+// addToLateRows adds each of counts to the row of its service after prefix. It reads those rows with one iterator.
+func (m *machine) addToLateRows(prefix key, counts []model.LateCount) {
+	sums, indexes := make([]model.LateCount, 0, len(counts)), make(map[string]int, len(counts))
+	for _, late := range counts {
+		if _, isRepeated := indexes[late.Service]; !isRepeated {
+			indexes[late.Service], sums = len(sums), append(sums, model.LateCount{Service: late.Service})
+		}
+	}
+	getKey := func(index int) key { return append(slices.Clip(prefix), sums[index].Service...) }
+	m.visitPrefixes(len(sums), getKey, func(index int, rowKey, value []byte) bool {
+		if len(rowKey) == len(prefix)+len(sums[index].Service) {
+			m.decodeValue(value, &sums[index])
+		}
+		return false
+	})
+	for index := range counts {
+		sums[indexes[counts[index].Service]].Merge(&counts[index])
+	}
+	for index := range sums {
+		m.batch.Set(getKey(index), codec.Encode(&sums[index]))
 	}
 }
 

@@ -60,3 +60,27 @@ func TestSumsOfLateCountsEqualTheirBucketsAcrossAnUpgradeAndExpiry(t *testing.T)
 		require.Zero(t, f.countRows()["z"])
 	})
 }
+
+func TestLateCountsOfRepeatedServicesAndOfPrefixesStayApart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, expected, counts := startFixture(t), map[string]uint64{}, map[string]uint64{}
+		for index, services := range [][]string{{"cart2", "b", "b"}, {"cart", "", "c", "b"}, {"cart2", "cart", "", ""}} {
+			report := makeReport(origin+model.Time(index)*interval, 0, 0, 1)
+			for _, service := range services {
+				report.SpanCount = 2*report.SpanCount + 1
+				report.Late = append(report.Late, model.LateCount{Service: service, SpanCount: report.SpanCount})
+				expected[service] += report.SpanCount
+			}
+			f.submitReport(report)
+		}
+		starts := model.TimeRange{From: origin, To: origin + bucket}
+		require.NoError(t, f.Client.VisitLateCounts(t.Context(), 0, starts, func(page []*model.LateCount) error {
+			for _, count := range page {
+				counts[count.Service] += count.SpanCount
+			}
+			return nil
+		}))
+		require.Equal(t, expected, counts)
+	})
+}

@@ -88,8 +88,8 @@ func (m *machine) applyContent(part *reportPart) bool {
 	totals.SpanCount = content.SpanCount
 	m.applyMatches(content.Matches)
 	m.applyTraffic(part, content.Traffic)
+	m.addLateCounts(bucket, content.Late)
 	for _, late := range content.Late {
-		m.addLateCount(bucket, &late)
 		totals.LateSpanCount += late.SpanCount
 		totals.LateErrorCount += late.ErrorCount
 	}
