@@ -2,10 +2,10 @@ package subset
 
 import (
 	"cmp"
-	"maps"
 	"math/bits"
 	"slices"
 
+	"flowdedup/internal/platform/hashsort"
 	"flowdedup/internal/platform/model"
 )
 
@@ -50,42 +50,61 @@ func buildChunk(containers []Container, yield func()) *chunk {
 		headers: make([]header, len(containers)), lifetimes: make([]model.TimeRange, len(containers)),
 		signatures: make([]uint64, len(containers)),
 	}
-	counts := map[uint64]uint32{}
+	postingCount := 0
+	for index := range containers {
+		postingCount += len(containers[index].tokens)
+	}
+	postings := make([]posting, 0, postingCount)
 	for rank, container := range containers {
 		yield()
 		c.headers[rank], c.lifetimes[rank] = container.header, container.lifetime
 		c.signatures[rank] = computeSignature(container.tokens)
 		for _, token := range container.tokens {
-			counts[token]++
+			postings = append(postings, posting{token, uint16(rank)})
 		}
 		if container.isTruncated {
 			c.truncated = append(c.truncated, uint16(rank))
 		}
 	}
-	c.buildDictionary(counts)
-	c.postings = make([]uint16, c.offsets[len(c.tokens)])
-	ends := slices.Clone(c.offsets)
-	for rank, container := range containers {
-		yield()
-		for _, token := range container.tokens {
-			index := c.findToken(token)
-			c.postings[ends[index]] = uint16(rank)
-			ends[index]++
-		}
-	}
+	hashsort.Sort(postings, func(p *posting) uint64 { return p.token }, comparePostings)
+	yield()
+	c.setPostings(postings)
 	return c
 }
 
-// buildDictionary sets tokens, offsets and directory from the number of containers that have each token.
-func (c *chunk) buildDictionary(counts map[uint64]uint32) {
-	c.tokens = slices.AppendSeq(make([]uint64, 0, len(counts)), maps.Keys(counts))
-	slices.Sort(c.tokens)
-	prefixBits := bits.Len(uint(len(c.tokens) / 2))
-	c.offsets, c.directory, c.shift = make([]uint32, len(c.tokens)+1), make([]uint32, 1<<prefixBits+1), 64-prefixBits
-	for index, token := range c.tokens {
-		c.offsets[index+1] = c.offsets[index] + counts[token]
-		c.directory[token>>c.shift+1]++
+// posting is a token of the container with rank.
+type posting struct {
+	token uint64
+	rank  uint16
+}
+
+func comparePostings(a, b posting) int {
+	if a.token != b.token {
+		return cmp.Compare(a.token, b.token)
 	}
+	return cmp.Compare(a.rank, b.rank)
+}
+
+// setPostings sets tokens, offsets, postings and directory. sorted is in the order of comparePostings.
+func (c *chunk) setPostings(sorted []posting) {
+	isFirst := func(index int) bool { return index == 0 || sorted[index].token != sorted[index-1].token }
+	tokenCount := 0
+	for index := range sorted {
+		if isFirst(index) {
+			tokenCount++
+		}
+	}
+	prefixBits := bits.Len(uint(tokenCount / 2))
+	c.tokens, c.offsets = make([]uint64, 0, tokenCount), make([]uint32, 0, tokenCount+1)
+	c.postings, c.directory, c.shift = make([]uint16, len(sorted)), make([]uint32, 1<<prefixBits+1), 64-prefixBits
+	for index, added := range sorted {
+		c.postings[index] = added.rank
+		if isFirst(index) {
+			c.tokens, c.offsets = append(c.tokens, added.token), append(c.offsets, uint32(index))
+			c.directory[added.token>>c.shift+1]++
+		}
+	}
+	c.offsets = append(c.offsets, uint32(len(sorted)))
 	for prefix := range c.directory[1:] {
 		c.directory[prefix+1] += c.directory[prefix]
 	}
