@@ -74,7 +74,7 @@ func (d *decoder) readEntry(entry *Entry) {
 }
 
 func (t *table) appendEntry(data []byte, series int32) []byte {
-	totals, mask := &t.totals[series], uint64(0)
+	totals, mask := t.getTotals(series), uint64(0)
 	for bin, count := range &totals.Bins {
 		mask |= min(count, 1) << bin
 	}
@@ -105,7 +105,7 @@ func (t *table) applyRow(row []byte) (oldest model.Time, err error) {
 		} else {
 			fields.readEntry(&entry)
 			index := t.addSeries(entry.GetKey(), &entry.Series, namedAt)
-			t.totals[index] = entry.Totals
+			*t.getTotals(index) = entry.Totals
 		}
 		if !t.isPermanent(&t.bindings[len(t.bindings)-1]) {
 			oldest = min(oldest, namedAt)

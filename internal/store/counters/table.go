@@ -30,6 +30,7 @@ const (
 	seriesSize  = aliasSize + 160
 	serviceSize = 64
 
+	totalsPageLength = 256
 	// batchSize is the number of additions whose cache misses overlap.
 	batchSize = 32
 	// failedBin is the element of Totals.Bins in which an edge counts its failed calls. No duration has it.
@@ -91,9 +92,9 @@ type table struct {
 	slots    []slot
 	seed     uint64
 	bindings []binding
-	// totals is parallel to series.
+	// totalsPages has the Totals of series. Growing one array of them would copy most of the table each time.
 	series        []seriesEntry
-	totals        []Totals
+	totalsPages   []*[totalsPageLength]Totals
 	names         strings.Builder
 	serviceCounts map[string]int
 	// size is the sum of the estimates of memory.
@@ -133,7 +134,9 @@ func (t *table) addBinding(added binding) {
 func (t *table) addSeries(key traffic.Key, series *traffic.Series, namedAt model.Time) int32 {
 	index, name := int32(len(t.series)), traffic.AppendSeries(make([]byte, 0, 128), series)
 	t.series = append(t.series, seriesEntry{binding: int32(len(t.bindings)), nameOffset: int32(t.names.Len())})
-	t.totals = append(t.totals, Totals{})
+	if index%totalsPageLength == 0 {
+		t.totalsPages = append(t.totalsPages, new([totalsPageLength]Totals))
+	}
 	t.names.Write(name)
 	t.size += seriesSize - aliasSize + len(name)
 	t.addBinding(binding{key, namedAt, index})
@@ -143,6 +146,10 @@ func (t *table) addSeries(key traffic.Key, series *traffic.Series, namedAt model
 	}
 	t.serviceCounts[strings.Clone(series.Service)] = count + 1
 	return index
+}
+
+func (t *table) getTotals(series int32) *Totals {
+	return &t.totalsPages[series/totalsPageLength][series%totalsPageLength]
 }
 
 func (t *table) getName(series int32) string {
@@ -216,11 +223,11 @@ func (t *table) addReport(report *model.TrafficReport, now model.Time, sizeLimit
 func (t *table) addBatch(batch []addition, now model.Time) {
 	for index := range batch {
 		batch[index].series = t.findSeries(normalizeKey(batch[index].key), now)
-		prefetch.LoadValue(&t.totals[batch[index].series])
+		prefetch.LoadValue(t.getTotals(batch[index].series))
 	}
 	for index := range batch {
 		added := &batch[index]
-		totals, callCount := &t.totals[added.series], uint64(0)
+		totals, callCount := t.getTotals(added.series), uint64(0)
 		totals.Seconds += added.counts.Seconds
 		for mask := added.counts.BinMask; mask != 0; mask &= mask - 1 {
 			bin := bits.TrailingZeros16(mask)
