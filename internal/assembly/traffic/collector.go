@@ -44,6 +44,8 @@ type Samples struct {
 	samples []sample
 	// shardStarts has the index of each shard's first sample, and then the end.
 	shardStarts []int32
+	// neededRead is the number of the table's read after which the series have their names.
+	neededRead int64
 }
 
 // GetMemorySize returns the bytes that s references, without the table.
@@ -69,6 +71,7 @@ type Collector struct {
 	lookups     [lookupBatchSize]lookup
 	lookupCount int
 	samples     []openSample
+	neededRead  int64
 	// recent is a direct-mapped cache of the samples that are not in samples yet. It combines frequent spans.
 	recent [1 << recentSampleBits]openSample
 }
@@ -134,6 +137,7 @@ func (c *Collector) resolveMisses(lookups []lookup) {
 	table := c.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	c.neededRead = table.startedRead + 1
 	for index := range lookups {
 		if !lookups[index].isMiss {
 			continue
@@ -191,6 +195,7 @@ func (c *Collector) TakeSamples() *Samples {
 		sorted[*end] = sample{fields: open.key<<countBits | open.count, seconds: open.seconds}
 		*end++
 	}
-	c.samples = c.samples[:0]
-	return &Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1]}
+	taken := &Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1], neededRead: c.neededRead}
+	c.samples, c.neededRead = c.samples[:0], 0
+	return taken
 }

@@ -25,15 +25,18 @@ type Combiner struct {
 	// batches has the samples of each table. sentEntries has the indexes of its entries whose names are in the report.
 	batches     map[*Table][][]sample
 	sentEntries map[*Table][]uint32
+	// neededReads has the highest Samples.neededRead of each table.
+	neededReads map[*Table]int64
 }
 
 // AddSamples adds the shard's part of source.
 func (c *Combiner) AddSamples(source *Samples) {
 	if batch := source.samples[source.shardStarts[c.Shard]:source.shardStarts[c.Shard+1]]; len(batch) > 0 {
 		if c.batches == nil {
-			c.batches, c.sentEntries = map[*Table][][]sample{}, map[*Table][]uint32{}
+			c.batches, c.sentEntries, c.neededReads = map[*Table][][]sample{}, map[*Table][]uint32{}, map[*Table]int64{}
 		}
 		c.batches[source.table] = append(c.batches[source.table], batch)
+		c.neededReads[source.table] = max(c.neededReads[source.table], source.neededRead)
 	}
 }
 
@@ -42,7 +45,7 @@ func (c *Combiner) BuildReport(ctx context.Context, read NameReader, yield func(
 	var report model.TrafficReport
 	defer clear(c.batches)
 	for table, batches := range c.batches {
-		if err := table.readNames(ctx, read); err != nil {
+		if err := table.readNames(ctx, read, c.neededReads[table]); err != nil {
 			return model.TrafficReport{}, err
 		}
 		table.mutex.RLock()

@@ -41,35 +41,41 @@ func (t *Table) FindServiceName(hash summary.ServiceHash) (name string, isNamed 
 	return known.name, known.isNamed
 }
 
-// readNames gives their names to the series that Collectors have added so far. A series whose example cannot be read
-// counts as overflow until it occurs again.
-func (t *Table) readNames(ctx context.Context, read NameReader) error {
+// readNames gives their names to the series that Collectors have added so far, unless the read with neededNumber or a
+// later one has ended. So the reports of one interval share a read. A series whose example cannot be read counts as
+// overflow until it occurs again.
+func (t *Table) readNames(ctx context.Context, read NameReader, neededNumber int64) error {
+	if t.endedRead.Load() >= neededNumber {
+		return nil
+	}
 	select {
 	case t.naming <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	defer func() { <-t.naming }()
-	hashes, examples := t.listExamples()
-	if len(examples) == 0 {
+	if t.endedRead.Load() >= neededNumber {
 		return nil
 	}
+	number, hashes, examples := t.beginRead()
 	err := read(ctx, examples, func(index int, service, name []byte) { t.setNames(hashes[index], service, name) })
 	if err == nil {
 		t.removeExamples(hashes, examples)
+		t.endedRead.Store(number)
 	}
 	return err
 }
 
-// listExamples returns the keys and the values of t.examples.
-func (t *Table) listExamples() (hashes []uint64, examples []Example) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+// beginRead returns the number of a new read, and the keys and the values of t.examples.
+func (t *Table) beginRead() (number int64, hashes []uint64, examples []Example) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startedRead++
 	hashes, examples = make([]uint64, 0, len(t.examples)), make([]Example, 0, len(t.examples))
 	for hash, example := range t.examples {
 		hashes, examples = append(hashes, hash), append(examples, example)
 	}
-	return hashes, examples
+	return t.startedRead, hashes, examples
 }
 
 func (t *Table) setNames(hash uint64, serviceName, spanName []byte) {
@@ -87,7 +93,7 @@ func (t *Table) setNames(hash uint64, serviceName, spanName []byte) {
 	delete(t.examples, hash)
 }
 
-// removeExamples removes the results of listExamples that could not be read, unless newer ones have replaced them.
+// removeExamples removes the results of beginRead that could not be read, unless newer ones have replaced them.
 func (t *Table) removeExamples(hashes []uint64, examples []Example) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/otlp/summary"
@@ -90,6 +91,8 @@ type Table struct {
 	overflowName nameRange
 	// naming is held during readNames.
 	naming chan struct{}
+	// endedRead is the number of the last read of names that has succeeded.
+	endedRead atomic.Int64
 
 	mutex sync.RWMutex
 	// slots is a hash table with linear probing, at most half full.
@@ -100,6 +103,8 @@ type Table struct {
 	services    map[summary.ServiceHash]service
 	// examples has the newest span of each operation without names, by its hash.
 	examples map[uint64]Example
+	// startedRead is the number of the last read that has listed examples.
+	startedRead int64
 	// isNearlyFull is true once the table, or a service, has three quarters of its limit.
 	isNearlyFull bool
 }

@@ -156,6 +156,21 @@ func TestNamesAreReadOnceAndSentUntilConfirmedAndAfterTheirLifetime(t *testing.T
 	}
 }
 
+func TestReportDoesNotReadTheNamesOfLaterSamples(t *testing.T) {
+	n := newTestNode(t, traffic.MaxSeriesLimit)
+	shard := model.Shard(n.addSpan("shop", "get", 0).Service % shardCount)
+	earlier := n.collector.TakeSamples()
+	for _, name := range []string{"put", "post"} {
+		combiner := traffic.Combiner{Shard: shard, From: n.now}
+		combiner.AddSamples(earlier)
+		_, err := combiner.BuildReport(t.Context(), n.readNames, func() {})
+		require.NoError(t, err)
+		require.Equal(t, 1, n.readCount)
+		n.addSpan("shop", name, 0)
+		n.collector.TakeSamples()
+	}
+}
+
 func TestSpansWithALostExampleCountAsOverflowUntilAnotherIsRead(t *testing.T) {
 	n := newTestNode(t, traffic.MaxSeriesLimit)
 	for _, expected := range []traffic.Series{
