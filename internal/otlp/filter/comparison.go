@@ -91,6 +91,8 @@ type comparison struct {
 	literal  value
 	// pattern is nil unless the operator is =~ or !~. Every match of it contains literal.text.
 	pattern *regexp.Regexp
+	// alternatives is nil, or has every match of pattern.
+	alternatives []string
 }
 
 // compareString requires a literal of stringType.

@@ -62,12 +62,25 @@ type Equality struct {
 func (f *Filter) MayMatch(mayContain func(Equality) bool) bool {
 	var possible uint64
 	for index := range f.comparisons {
-		c := &f.comparisons[index]
-		if c.operator != equal || mayContain(Equality{c.field, c.key, c.literal.toAny()}) {
+		if f.comparisons[index].mayBeSatisfied(mayContain) {
 			possible |= 1 << index
 		}
 	}
 	return f.root.evaluate(possible)
+}
+
+// mayBeSatisfied passes every equality that can satisfy c to mayContain, if it can list them.
+func (c *comparison) mayBeSatisfied(mayContain func(Equality) bool) (isPossible bool) {
+	if c.operator == equal {
+		return mayContain(Equality{c.field, c.key, c.literal.toAny()})
+	}
+	if c.operator != matches || c.alternatives == nil {
+		return true
+	}
+	for _, text := range c.alternatives {
+		isPossible = mayContain(Equality{c.field, c.key, text}) || isPossible
+	}
+	return isPossible
 }
 
 // ReadsField reports whether a comparison has field and key, which is empty unless field is an attribute.

@@ -250,7 +250,7 @@ func (p *parser) parseString(c *comparison) error {
 		return p.newError("the string has a line break or an invalid escape: double each backslash, or use `backticks`")
 	}
 	if c.operator >= matches {
-		c.pattern, text, err = compilePattern(text)
+		text, err = c.setPattern(text)
 		if err != nil {
 			return p.newError("invalid regular expression: %v", err)
 		}
@@ -259,18 +259,18 @@ func (p *parser) parseString(c *comparison) error {
 	return nil
 }
 
-// compilePattern anchors pattern at both ends. Every match contains substring.
-func compilePattern(pattern string) (compiled *regexp.Regexp, substring string, err error) {
+// setPattern anchors pattern at both ends. Every match contains substring.
+func (c *comparison) setPattern(pattern string) (substring string, err error) {
 	tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
 	if syntaxError, isSyntaxError := errors.AsType[*syntax.Error](err); isSyntaxError {
-		return nil, "", fmt.Errorf("%s: %q", syntaxError.Code, syntaxError.Expr)
+		return "", fmt.Errorf("%s: %q", syntaxError.Code, syntaxError.Expr)
 	}
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
 	if len(program.Inst) > maxPatternInstructions {
-		return nil, "", fmt.Errorf("it has %d instructions, but the limit is %d", len(program.Inst), maxPatternInstructions)
+		return "", fmt.Errorf("it has %d instructions, but the limit is %d", len(program.Inst), maxPatternInstructions)
 	}
 	for _, part := range tree.Sub {
 		// U+FFFD also matches an invalid byte.
@@ -279,6 +279,7 @@ func compilePattern(pattern string) (compiled *regexp.Regexp, substring string, 
 			substring = text
 		}
 	}
-	compiled, err = regexp.Compile(`^(?:` + tree.String() + `)$`)
-	return compiled, substring, err
+	c.alternatives = listAlternatives(tree)
+	c.pattern, err = regexp.Compile(`^(?:` + tree.String() + `)$`)
+	return substring, err
 }
