@@ -2,9 +2,11 @@ package materialize_test
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -183,5 +185,36 @@ func TestMatchesCountAsOverTheLimitWhileStoringThemIsBehind(t *testing.T) {
 		require.EqualValues(t, 90, counts.Matched)
 		require.InDelta(t, 31, counts.Kept, 3)
 		require.Len(t, f.readKeptGroups("0"), int(counts.Kept))
+	})
+}
+
+// All records are in shard 0. The second flow is stored while the first kept group is being followed.
+func TestGroupsOfFlowsPrecedeWaitingKeptGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow, blocked := newTrace(0, 0, 0, 1), newTrace(2, 0, 0)
+		kept := []*trace{slow, newTrace(3, 2*interval, 0, 2)}
+		flows := []*trace{newTrace(4, 3*interval, 2, 5), newTrace(6, 4*interval, 4, 7)}
+		slowTarget := newTrace(1, 0, 0)
+		slowTarget.copyCount = 1
+		p := newPipeline(1, slices.Concat(kept, flows, []*trace{slowTarget, blocked, newTrace(5, 0, 0), newTrace(7, 0, 0)}))
+		p.blockedID, p.chunkDelay = blocked.ID, 15*time.Second
+		f := startFixture(t, 1, p)
+		for _, pinned := range kept {
+			require.True(t, f.pinTrace(pinned))
+		}
+		for f.reported < origin+bucket {
+			f.reportInterval()
+			time.Sleep(10 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		groups := f.readGroups()
+		for _, flow := range flows {
+			require.Len(t, groups[flow.TraceKey].Members, 2, "the group of flow %d", flow.flow)
+		}
+		close(p.unblocked)
+		f.waitUntilIdle()
+		for _, members := range f.readKeptGroups(registry.PinnedLabel) {
+			require.Len(t, members, 2)
+		}
 	})
 }

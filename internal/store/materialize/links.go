@@ -88,10 +88,10 @@ func (l *linkWorker) runStep(ctx context.Context) error {
 	err := l.shard.WaitUntil(waitContext, func(state *registry.ShardState) bool {
 		heads := &state.QueueHeads
 		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
-			heads[registry.LargeRepresentatives], heads[registry.KeptRepresentatives])
-		// A backlog of incomplete shapes must not delay the groups of complete flows.
+			heads[registry.LargeRepresentatives])
+		// A backlog of kept traces or of incomplete shapes must not delay the groups of complete flows.
 		if target = l.getTarget(state); target <= l.cursor {
-			head = min(head, heads[registry.IncompleteRepresentatives])
+			head = min(head, heads[registry.KeptRepresentatives], heads[registry.IncompleteRepresentatives])
 		}
 		hasTasks = head < l.cursor
 		return hasTasks || target > l.cursor
@@ -134,8 +134,11 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 		}
 		isFrontier = l.hasEarlierRepresentatives(&snapshot.State) ||
 			takeTasks(registry.DirectLinks) && takeTasks(registry.IndirectLinks)
-		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) &&
-			takeTasks(registry.KeptRepresentatives) {
+		if isFrontier && takeTasks(registry.CompleteRepresentatives) && takeTasks(registry.LargeRepresentatives) {
+			// The groups of flows wait for a whole traversal, so it has one task of kept traces, and only without theirs.
+			if len(tasks) == 0 {
+				tasks = snapshot.ListTasks(registry.KeptRepresentatives, l.cursor, 1)
+			}
 			takeTasks(registry.IncompleteRepresentatives)
 		}
 	})

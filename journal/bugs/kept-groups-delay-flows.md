@@ -1,0 +1,22 @@
+# Kept groups delayed the groups of flows
+
+**Found by** an independent test: 900 traces a second in chains of 900 links, all kept by a rule with a limit of 1,000.
+
+**Symptom.** Representatives stayed on time, but their linked traces came minutes late, and so did sealing.
+
+**Cause.** The link worker activated all waiting kept traces together with the representatives, and its cursor waited for their groups. A rule's limit counts traces, but a trace can cost 1,000 members.
+
+**Fix.** Kept traces wait behind the cursor and the flows, as incomplete shapes do, and a traversal takes one task of them. `TestGroupsOfFlowsPrecedeWaitingKeptGroups` fails without that.
+
+Both versions ran for 230 s on the same four cores of a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Representative stored after | 5.6 s | 5.5 s |
+| Its linked trace stored after | 85 to 163 s, and 37 of 42 not by the end | 14 to 112 s, and 9 of 41 not by the end |
+| Second bucket sealed after | 203 s | 191 s |
+
+With the default limit of 100, both sealed within 8 s.
+
+**Still open.** Sealing waits for kept groups, and matches are shed only once the backlog is a minute old. A shorter time would shed matches during a failover. Admission needs the cost of a
+match, or sealing a cursor of its own. This is the known issue "Kept groups".
