@@ -51,7 +51,7 @@ func (r *reader) getSearchResult(ctx context.Context) (any, error) {
 // ListMatches returns the result of selection, the newest first. It fails with status 400 for an invalid filter.
 func ListMatches(ctx context.Context, r *query.Request, selection search.Query) ([]model.TraceKey, error) {
 	if _, err := filter.Parse(selection.Filter); err != nil {
-		return nil, query.NewError(http.StatusBadRequest, "q is not a valid filter: %v", err)
+		return nil, query.NewError(http.StatusBadRequest, "%v", err)
 	}
 	if err := r.State.RequireFormat(model.FormatVersion6, "a search"); err != nil {
 		return nil, query.NewError(http.StatusBadRequest, "%v", err)
