@@ -71,6 +71,8 @@ func TestArchivedTraceIsReadableUntilItExpires(t *testing.T) {
 		result := harness.TryCommand(t, "trace", id, "--time", api.FormatTime(hint), "--api", node.API)
 		require.Contains(t, result.Stdout, "step")
 		require.Regexp(t, "(?s)is not stored.*--late", result.Stderr)
+		_, body := node.TryGet(t.Context(), "/api/v1/traces/"+id+"/late?time="+api.FormatTime(hint))
+		require.Contains(t, body, `"spanId"`, "the late span is missing with the hint %s", hint)
 	}
 	require.Contains(t, harness.TryCommand(t, "pin", id, "--api", node.API).Stderr, "is only in the archive")
 

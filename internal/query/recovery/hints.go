@@ -21,19 +21,23 @@ func ListStartRanges(r *query.Request, hint model.Time) []model.TimeRange {
 	return []model.TimeRange{{From: hint.Add(-r.State.Settings.Window - hintMargin), To: hint.Add(hintMargin)}, all}
 }
 
-// FindLateArrivals returns the arrivals of the late spans of the trace that was active at about hint. A late span
-// follows the trace's previous span by less than a window and a lookback, so a longer pause bounds them.
+// FindLateArrivals returns a range with the late spans of the archived trace that opened at about hint. A late span
+// follows the trace's previous span by less than a window and a lookback, so a longer pause bounds them. Without such
+// a trace, the range has all arrivals.
 func FindLateArrivals(
 	ctx context.Context, r *query.Request, id model.TraceID, hint model.Time,
 ) (model.TimeRange, error) {
-	settings := &r.State.Settings
+	located, err := locateWindows(ctx, r, id, ListStartRanges(r, hint)[0])
+	if err != nil || len(located.Windows) == 0 || located.Windows[0].Start >= r.State.GetLookbackStart() {
+		return model.TimeRange{To: query.MaxTime}, err
+	}
+	settings, start := &r.State.Settings, located.Windows[0].Start
 	maxPause := settings.Window + settings.Lookback + settings.EpochLength
-	for margin := hintMargin + maxPause; ; margin *= 4 {
-		arrivals := model.TimeRange{From: hint.Add(-margin), To: hint.Add(margin)}
+	for margin := hintMargin + settings.Window + maxPause; ; margin *= 4 {
+		arrivals := model.TimeRange{From: start, To: max(start, hint).Add(margin)}
 		late, _, err := locateLateSpans(ctx, r, id, arrivals, MaxLag)
 		if count := len(late.Positions); err != nil || count == 0 ||
-			settings.GetEpochStart(late.Positions[0].Epoch) >= arrivals.From.Add(maxPause) &&
-				settings.GetEpochStart(late.Positions[count-1].Epoch) < arrivals.To.Add(-maxPause) {
+			settings.GetEpochStart(late.Positions[count-1].Epoch) < arrivals.To.Add(-maxPause) {
 			return arrivals, err
 		}
 	}
