@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/platform/callstack"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/stream/epochlog"
@@ -59,7 +58,6 @@ func (s *Service) startAttempt(
 		finishCopy(err)
 	})
 	s.tasks.Go(func() {
-		callstack.Grow()
 		request := &appendRequest{Key: key, RunID: stream.follower.Process.RunID, Offset: offset}
 		request.Parts = [][]byte{block}
 		response, err := appendMethod.Call(stream.lifetime, s.config.Transport, stream.follower.GetPeer(), request)

@@ -7,6 +7,6 @@ func Grow() { readPadding(0) }
 
 //go:noinline
 func readPadding(index int) byte {
-	var padding [12 << 10]byte
+	var padding [6 << 10]byte
 	return padding[index]
 }
