@@ -1,0 +1,92 @@
+# The whole node
+
+## Problem
+
+The request loop, the log, the encoding and the summaries had each been tuned, but the total had barely moved. The targets against
+`43a59d3` were 2 times the spans per CPU-second through agents and 1.5 times with gzip, and 3 and 2 times at 32 spans a request.
+**All four are missed.** On this load, a node behind agents costs as much as `43a59d3` receiving zstd.
+
+## Method
+
+`perf record -g` of three nodes on four **busy** cores that they shared with the generator, on tmpfs: the default `bench` load with TLS, 2,000 hosts,
+a 10 s window, a 5 s lookback and 40 s buckets. Each column is one unverified run, sampled for 38 s after about a minute.
+A sample belongs to the first stage that its stack matches. A 40 s bucket has 15 times the default's share of storing, and the samples include the Raft store's
+first scrub, which then pauses for 10 minutes. The rates are 600,000 spans/s, but 450,000 with gzip.
+
+| ns a span | `43a59d3`, zstd | Agents, before | Agents, after | gzip, after | Floor: agents; gzip |
+|---|---|---|---|---|---|
+| Client sockets, TLS, HTTP/2, admission | With "other" | 148 | 147 | 178 | 65 |
+| Inflating | 283 | 0 | 0 | 310 | 0; 330 |
+| Scan or frame decoding, and log encoding | 180 | 105 | 101 | 241 | 50; 100 |
+| Summaries | 45 | 43 | 45 | 46 | 25 |
+| Service limits | 30 | 22 | 22 | 30 | 10 |
+| Peer calls, and packing summaries | 194 | 249 | 246 | 299 | 60 |
+| Log write | 121 | 58 | 62 | 71 | 11 |
+| Index sort | 36 | 44 | 46 | 45 | 20 |
+| Assembly | 115 | 144 | 142 | 151 | 60 |
+| Fingerprint | 35 | 37 | 37 | 38 | 15 |
+| Checkpoints | 26 | 30 | 28 | 39 | 10 |
+| Claims | 60 | 59 | 46 | 60 | 20 |
+| Traffic: counting and reporting | 0 | 75 (135 without huge pages) | 73 | 87 | |
+| Traffic: applying | 0 | 70 | 37 | 41 | |
+| Storing | 95 | 149 | 148 | 213 | 15 |
+| Search index | 0 | 64 | 57 | 63 | |
+| Raft and Pebble | 101 | 203 | 195 | 223 | 15 with scrubs |
+| Scrubs | 52 | 62 | 67 | 85 | |
+| GC, allocation, stack growth | 177 | 353 | 280 | 259 | 20 |
+| Scheduler and monitor thread | 90 | 89 | 88 | 126 | 20 |
+| Other | 237 | 34 | 38 | 32 | 20 |
+| **Total** | **1,878** | **2,037** | **1,904** | **2,635** | **about 430; 800** |
+
+"Before" already has the first five changes below. The floors are earlier estimates, which predate traffic metrics and the search.
+`43a59d3` has other function names, so its rows are approximate. Equal runs on this machine differ by 10% or more.
+
+**Frames save about 450 ns, and the new features spend it.** Traffic metrics and the search take 170 ns directly. Their reports
+and pages also pass through Raft, the peer connections and the collector, which together grew by about 200. Traffic costs follow the number of series
+and reports, and storing and the search the number of flows, so their share falls with a higher rate or a longer bucket. No row is above a sixth of the total.
+
+## Changes
+
+Gains are differences between single profiles of the affected functions.
+
+| Change | Gain alone |
+|---|---|
+| The series table and the novelty tables are in huge pages, and a slot has 16 bytes instead of 24 | 60 ns: a prefetch that misses the TLB had taken 47 ns a span |
+| Series' names share one buffer | 150,000 to 300,000 fewer objects in each collection. Not timed alone. |
+| `crypto/tls` gets one record at a time | Its input buffers take 13 MB a node instead of 40 |
+| The indexer expands one trace at a time into one buffer, yields between traces, and has a fast path for a short string | 72 to 61 ns with the next row. Its runs of over 8 ms fell by half. |
+| It reads more compact traces at once | With the target profile it is 10% of the CPU time. Another run had 22%, with four times the flows. |
+| A checkpoint of the traffic counters keeps their table if nothing expires | 35 ns, and 12% of the allocated bytes |
+| One report is built at a time for every four cores | About 7% of the allocated bytes |
+| Applying a report does not copy its content | About 5% of the allocated bytes |
+
+**Together, they show less than their sum.** Two pairs of clusters that shared busy cores differed by -1 and +1% in CPU time, and had 7 and 9% less peak memory.
+`experiments/replay/whole_node.sh` ran four verified loads on a 32-vCPU machine, three times alternately. Its host withheld 160 to 560 CPU-seconds from three of the six runs,
+one without the changes, which timed out, and two with them. Those two had 30 to 48% fewer spans per CPU-second, and one a p99 of 9.6 s. The others, in thousands of spans per CPU-second:
+
+| Load | Without (1 and 3 s withheld) | With (30 s withheld) | Peak RSS, MB |
+|---|---|---|---|
+| Agents, 512 spans a request | 435, 412 | 416 | 1,923, 1,831 to 1,808 |
+| gzip, 512 | 354, 337 | 343 | 1,927, 1,916 to 1,791 |
+| Agents, 32 | 207, 199 | 197 | 1,582, 1,606 to 1,450 |
+| gzip, 32 | 187, 179 | 179 | 1,533, 1,550 to 1,421 |
+
+## What failed, or was left
+
+- A stack of 16 KiB for peer calls: 25 ns of stack growth against 26 to 29. Reverted. Long-lived goroutines, whose stacks each collection shrinks, are the likely rest.
+- Caching each template's terms for the index was not built. On this load the entries of a read are as large as its expanded traces, so few templates repeat.
+- Pooling the index's chunks, 12% of the allocated bytes, would need reference counts, and size classes that waste a third of 120 MB.
+- A collection costs about 30 ms, for 20 MB of objects with pointers. Doubling the 64 MB of growth should save 60 ns, but adds memory.
+- Inflating, the index sort, checkpoint files and the scan of shared templates are unchanged. No profile guides the compiler, so there was none to renew.
+
+## The p99 on shared cores
+
+One earlier pair on saturated cores had a p99 of 1,671 ms, against 84 for `43a59d3`. In three further pairs, with gzip and 32 spans a request, both
+builds had the same tail: the worst second had 880 against 757 ms, 729 against 729, and 1,433 against 884.
+
+**Those tails are the generator's.** Its slowest requests had the same latency at all three nodes in the same second, while execution traces show every node
+committing 7 to 13 times in each half second. The generator's collections marked for 180 to 515 ms, every 2 s. In the last pair, the nodes' own histograms had
+99.8% or more within 100 ms, and none above 250 ms, apart from 130 requests on one node of `43a59d3`.
+The earlier pair was not traced, so this explains it only by similarity.
+
+The traces did show one cause in the node: the search indexer held a processor for 10 ms at a time, for each shard that the node led. It now yields.
