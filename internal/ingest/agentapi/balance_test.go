@@ -153,6 +153,8 @@ func TestZoneThatLacksANodeKeepsOnlyTheAgentsThatItCanServe(t *testing.T) {
 	c.runSeconds(600, c.requireLatencyBelow(t, 250*time.Millisecond))
 	require.Less(t, c.countRemoteAgents(), modelAgentCount/9*2/3)
 	c.addNode(0)
-	c.runSeconds(480, c.requireLatencyBelow(t, 250*time.Millisecond))
+	c.runSeconds(240, c.requireLatencyBelow(t, 250*time.Millisecond))
+	require.Less(t, c.countRemoteAgents(), 3) // The model's agents return at random, so one remains in 0.2% of the runs.
+	c.runSeconds(240, c.requireLatencyBelow(t, 250*time.Millisecond))
 	require.Zero(t, c.countRemoteAgents())
 }
