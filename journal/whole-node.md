@@ -54,13 +54,22 @@ Gains are differences between single profiles of the affected functions.
 | The series table and the novelty tables are in huge pages, and a slot has 16 bytes instead of 24 | 60 ns: a prefetch that misses the TLB had taken 47 ns a span |
 | Series' names share one buffer | 150,000 to 300,000 fewer objects in each collection. Not timed alone. |
 | `crypto/tls` gets one record at a time | Its input buffers take 13 MB a node instead of 40 |
-| The indexer expands one trace at a time into one buffer, yields between traces, and has a fast path for a short string | 72 to 61 ns with the next row. Its runs of over 8 ms fell by half. |
+| The indexer expands one trace at a time into one buffer, yields between traces, and has a fast path for a short string | 72 to 61 ns with the next row, but 3% in the pair below. Its runs of over 8 ms fell by half. |
 | It reads more compact traces at once | With the target profile it is 10% of the CPU time. Another run had 22%, with four times the flows. |
 | A checkpoint of the traffic counters keeps their table if nothing expires | 35 ns, and 12% of the allocated bytes |
 | One report is built at a time for every four cores | About 7% of the allocated bytes |
 | Applying a report does not copy its content | About 5% of the allocated bytes |
 
-**Together, they show less than their sum.** Two pairs of clusters that shared busy cores differed by -1 and +1% in CPU time, and had 7 and 9% less peak memory.
+**Together, they save at most about 4% of the CPU time, and 7 to 9% of the peak memory.** These pairs of clusters shared busy cores, with agents at 250,000 spans/s each, unverified:
+
+| Pair | Without, ns a span | With | Peak RSS, MB |
+|---|---|---|---|
+| 40,000 flows, from 62 to 102 s | 3,105 | 2,971 | 2,195 to 2,016 |
+| 20,000 flows, from 35 to 65 s | 3,035 | 3,061 | 1,787 to 1,660 |
+| 40,000 flows, on cores that other work had overloaded | 4,535 | 4,512 | 2,441 to 2,211 |
+
+In the first pair, counting traffic fell from 189 to 110 ns, and the collector and allocation from 463 to 387. The search index stayed at 106 to 109.
+
 `experiments/replay/whole_node.sh` ran four verified loads on a 32-vCPU machine, three times alternately. Its host withheld 160 to 560 CPU-seconds from three of the six runs,
 one without the changes, which timed out, and two with them. Those two had 30 to 48% fewer spans per CPU-second, and one a p99 of 9.6 s. The others, in thousands of spans per CPU-second:
 
