@@ -107,10 +107,19 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [target-profile.md](target-profile.md) | The target profile, and dividing its verification |
 | [traffic-counts.md](traffic-counts.md) | Counting traffic exactly |
 | [zone-loss.md](zone-loss.md) | Losing one of three zones |
+| [archive.md](archive.md) | The archive: named objects, one cursor in the metadata |
+| [fleet-cost.md](fleet-cost.md) | The cost of a large fleet |
+| [traffic-metrics.md](traffic-metrics.md) | Storing and serving traffic metrics |
+| [viewer-routes.md](viewer-routes.md) | Tempo's and Jaeger's routes on one search |
+| [whole-node.md](whole-node.md) | The whole node |
 | [checks/agent.md](checks/agent.md) | Independent check of the agent |
 | [checks/histories.md](checks/histories.md) | Recorded histories of the five promises |
 | [checks/replaced-tests.md](checks/replaced-tests.md) | Check of the tests that format 6 replaced |
 | [checks/subsets.md](checks/subsets.md) | Independent check of new flows, subsets and the read fixes |
 | [checks/upgrades-and-restores.md](checks/upgrades-and-restores.md) | Upgrades, `init`, `restore` and lost replicas |
+| [checks/histories-of-the-new-data-path.md](checks/histories-of-the-new-data-path.md) | Recorded histories after the rewrite of the data path |
+| [checks/keeping-and-search.md](checks/keeping-and-search.md) | Independent check of keep rules, pins, search and `changes` |
+| [checks/protocols.md](checks/protocols.md) | Independent check of the protocol code |
+| [checks/traffic-and-archive.md](checks/traffic-and-archive.md) | Traffic metrics and the archive |
 
 [bugs/](bugs/README.md) has the notes on single bugs. [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -230,3 +230,6 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [labels-of-truncated-flows.md](labels-of-truncated-flows.md) | A truncated flow with a new label was a subset |
 | [missing-checksum-of-a-file.md](missing-checksum-of-a-file.md) | A flipped bit could remove a file's checksum together with a field |
 | [replicas-of-another-history.md](replicas-of-another-history.md) | Shards mixed the replicas of two histories |
+| [archive-late-hint.md](archive-late-hint.md) | A wrong hint hid late spans |
+| [http-framing.md](http-framing.md) | Ambiguous framing on the OTLP/HTTP port |
+| [kept-groups-delay-flows.md](kept-groups-delay-flows.md) | Kept groups delayed the groups of flows |
