@@ -80,6 +80,16 @@ one without the changes, which timed out, and two with them. Those two had 30 to
 | Agents, 32 | 207, 199 | 197 | 1,582, 1,606 to 1,450 |
 | gzip, 32 | 187, 179 | 179 | 1,533, 1,550 to 1,421 |
 
+## Against the third release
+
+[docs/benchmarks.md](../docs/benchmarks.md#throughput) has three alternating runs of `43a59d3` and `5fd7e6d`. No run had a violation. With little interference,
+the p99 through agents was 75 to 83 ms, against 148 and 255 ms. The peak RSS at 600,000 spans/s was 1,680 to 1,710 MB, against 1,520 to 1,590.
+
+**The first run of `5fd7e6d` collapsed, and the cause is not known.** The host withheld 203 CPU-seconds. The agents' load with 512 spans was refused as overload, had a p99 of 30 s,
+and left 7.6 million spans unacknowledged. The other loads had a p99 of 0.9 to 6.8 s. A run of `43a59d3` that lost 208 CPU-seconds carried all loads, with a p99 of at most 2.7 s.
+The collapsed run also used 1,575 CPU-seconds instead of 990, so either the host was slower in a way that the wait does not show, or a backlog makes the new build more expensive.
+Both builds should be compared under a fixed CPU limit.
+
 ## What failed, or was left
 
 - A stack of 16 KiB for peer calls: 25 ns of stack growth against 26 to 29. Reverted. Long-lived goroutines, whose stacks each collection shrinks, are the likely rest.
