@@ -46,7 +46,7 @@ func listPlantedBugs() []plantedBug {
 		{
 			name: "releasing early",
 			change: replaceText(
-				"internal/cluster/state/state.go",
+				"internal/cluster/state/archive.go",
 				"s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback)",
 				"s.Cursor",
 			),
