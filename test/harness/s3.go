@@ -75,14 +75,21 @@ func StartS3Server(t testing.TB) *S3Server {
 	t.Cleanup(s.Kill)
 	s.Start()
 	WaitUntil(t, func(ctx context.Context) error { return s.Client.MakeBucket(ctx, S3Bucket, minio.MakeBucketOptions{}) })
-	// The volume server starts later than the S3 port.
-	WaitUntil(t, func(ctx context.Context) error {
+	// The volume server starts later than the S3 port. A new server accepts uploads for under a second, and then
+	// blocks them until it is 15 s old.
+	s.waitForUpload()
+	time.Sleep(2 * time.Second)
+	s.waitForUpload()
+	return s
+}
+
+func (s *S3Server) waitForUpload() {
+	WaitUntil(s.t, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		_, err := s.Client.PutObject(ctx, S3Bucket, "ready", strings.NewReader("0"), 1, minio.PutObjectOptions{})
 		return errors.Join(err, s.Client.RemoveObject(ctx, S3Bucket, "ready", minio.RemoveObjectOptions{}))
 	})
-	return s
 }
 
 func (s *S3Server) startProxy(address string) {
