@@ -26,14 +26,26 @@ import (
 
 const archiveLookback = 3 * time.Second
 
-// sendRepeat sends a trace that is no representative, with a late span, and returns its spans and its start.
-func sendRepeat(c *harness.Cluster, number int) ([]harness.Span, time.Time) {
-	first, repeat := listJobSpans(harness.NewTraceID(1000+number)), listJobSpans(harness.NewTraceID(number))
+// sendRepeat sends two traces of one flow, each with a late span, and returns the spans and the start of the one that
+// is no representative. The first claim wins, so that can be the earlier trace if they have different owners.
+func sendRepeat(t *testing.T, c *harness.Cluster, number int) (repeat []harness.Span, start time.Time) {
+	traces := [][]harness.Span{listJobSpans(harness.NewTraceID(1000 + number)), listJobSpans(harness.NewTraceID(number))}
 	c.WaitForNextBucket()
-	c.WaitUntilTime(c.GetLiveNode().SendSpans(first[:2]...).Add(time.Millisecond))
-	start := c.GetLiveNode().SendSpans(repeat[:2]...)
-	c.WaitUntilTime(start.Add(c.Window))
-	c.GetLiveNode().SendSpans(repeat[2])
+	starts := []time.Time{c.GetLiveNode().SendSpans(traces[0][:2]...)}
+	c.WaitUntilTime(starts[0].Add(time.Millisecond))
+	starts = append(starts, c.GetLiveNode().SendSpans(traces[1][:2]...))
+	c.WaitUntilTime(starts[1].Add(c.Window))
+	c.GetLiveNode().SendSpans(traces[0][2], traces[1][2])
+	harness.WaitUntil(t, func(ctx context.Context) (err error) {
+		for index, spans := range traces {
+			if _, err = c.GetLiveNode().Client.GetTrace(ctx, spans[0].Trace, nil); err == nil {
+				repeat, start = traces[1-index], starts[1-index]
+				t.Logf("trace %d of pair %d is the representative", index, number)
+				break
+			}
+		}
+		return err
+	})
 	return repeat, start
 }
 
@@ -62,7 +74,7 @@ func TestArchivedTraceIsReadableUntilItExpires(t *testing.T) {
 	c := harness.Start(t, harness.Options{
 		Lookback: archiveLookback, Flags: []string{"--archive-url=file://" + directory, "--archive-retention=40s"},
 	})
-	repeat, start := sendRepeat(c, 1)
+	repeat, start := sendRepeat(t, c, 1)
 	waitForRelease(t, c, start)
 	node, id := c.Nodes[1], repeat[0].Trace.String()
 	require.True(t, waitForTrace(t, c, api.RecoverableTrace, repeat[:2]).WindowStart.Equal(start))
@@ -155,7 +167,7 @@ func TestS3DeletesOnlyTheExpiredObjectsOfOneDirectory(t *testing.T) {
 func TestPeriodsOfAStoppedS3AreNamed(t *testing.T) {
 	t.Parallel()
 	c, server := startWithS3(t)
-	archived, start := sendRepeat(c, 1)
+	archived, start := sendRepeat(t, c, 1)
 	waitForRelease(t, c, start)
 	server.Kill()
 	node := c.Nodes[1]
@@ -164,7 +176,7 @@ func TestPeriodsOfAStoppedS3AreNamed(t *testing.T) {
 	require.Contains(t, body, "the archive cannot be read")
 	c.Nodes[2].Restart()
 
-	missed, start := sendRepeat(c, 2)
+	missed, start := sendRepeat(t, c, 2)
 	c.WaitUntilTime(start.Add(4*c.Window + c.Lookback + c.Bucket))
 	window := "?recover=true&window_start=" + api.FormatTime(start)
 	statusCode, body = node.TryGet(t.Context(), "/api/v1/traces/"+missed[0].Trace.String()+window)
@@ -177,7 +189,7 @@ func TestPeriodsOfAStoppedS3AreNamed(t *testing.T) {
 	require.Contains(t, harness.RunCommand(t, "status", "--api", node.API), "missed the spans that arrived from")
 	waitForTrace(t, c, api.RecoverableTrace, archived[:2])
 	statusCode, body = node.TryGet(t.Context(), "/api/v1/traces/"+missed[0].Trace.String()+"?recover=true")
-	require.Equal(t, http.StatusNotFound, statusCode)
+	require.Equal(t, http.StatusNotFound, statusCode, body)
 	require.Contains(t, body, "has missed the spans that arrived from "+api.FormatTime(period.From))
 }
 
