@@ -16,7 +16,9 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
 )
@@ -30,7 +32,7 @@ func listOTLPClients(node *harness.Node) []otlptest.Client {
 }
 
 func renderRequest(t *testing.T, request []byte) []byte {
-	document, err := otlp.AppendJSON(nil, request)
+	document, err := otlpjson.AppendJSON(nil, request)
 	require.NoError(t, err)
 	return document
 }
@@ -73,7 +75,7 @@ func TestEveryEncodingAndCompressionIsStored(t *testing.T) {
 		for _, encoding := range []string{"identity", "gzip", "deflate", "zstd", "snappy"} {
 			traceNumber := uint64(len(expected) + 1)
 			span := otlptest.EncodeSpan(traceNumber, 1, otlptest.EncodeString(5, client.ContentType+" \xff "+encoding),
-				otlptest.EncodeAttribute(9, "nested", otlptest.EncodeNestedValue(otlp.MaxNesting)))
+				otlptest.EncodeAttribute(9, "nested", otlptest.EncodeNestedValue(wire.MaxNesting)))
 			request := encodeForClient(t, client, otlptest.EncodeRequest(span, otlptest.EncodeSpan(traceNumber, 0),
 				otlptest.EncodeField(2, otlptest.EncodeString(1, "short"))))
 			response := sendUntilAdmitted(t, client, encoding, otlptest.Compress(t, encoding, request))
@@ -113,7 +115,7 @@ func TestInvalidRequestsGetTheirStatusAndAreNotSaved(t *testing.T) {
 			requireFailure(encoding, otlptest.Compress(t, encoding, oversized), codes.ResourceExhausted, 413, "64 MiB")
 		}
 		tooDeep := otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1),
-			otlptest.EncodeSpan(1, 2, otlptest.EncodeAttribute(9, "a", otlptest.EncodeNestedValue(otlp.MaxNesting+1))))
+			otlptest.EncodeSpan(1, 2, otlptest.EncodeAttribute(9, "a", otlptest.EncodeNestedValue(wire.MaxNesting+1))))
 		if client.ContentType == otlptest.JSON {
 			tooDeep = []byte(`{"resourceSpans":[{"resource":{"attributes":[{"value":` +
 				strings.Repeat(`{"arrayValue":{"values":[`, 100_000) + strings.Repeat("]}}", 100_000) + "}]}}]}")

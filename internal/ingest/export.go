@@ -15,7 +15,9 @@ import (
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
@@ -320,7 +322,7 @@ func (e *export) scanOTLP(batch *summary.Batch) (result otlp.ScanResult, err err
 	}
 	result, err = e.scanRequest(request, batch)
 	if errors.Is(err, otlp.ErrNeedsNormalization) {
-		if request, err = otlp.Normalize(request); err != nil {
+		if request, err = wire.Normalize(request); err != nil {
 			return result, err
 		}
 		if err := e.replacePayload(request); err != nil {
@@ -382,7 +384,7 @@ func (e *export) transcodeJSON(document []byte) error {
 		return err
 	}
 	defer e.memory.Free(buffer)
-	request, err := otlp.TranscodeJSON(buffer[:0], document)
+	request, err := otlpjson.TranscodeJSON(buffer[:0], document)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ import (
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/host"
@@ -234,7 +235,7 @@ func TestLargeRequestIsEncodedOnlyWithinTheMemoryBudget(t *testing.T) {
 }
 
 func TestJSONIsAppendedAsProtobuf(t *testing.T) {
-	document, err := otlp.AppendJSON(nil, encodeRequest(0))
+	document, err := otlpjson.AppendJSON(nil, encodeRequest(0))
 	require.NoError(t, err)
 	call := startFixture(t, otlptest.JSON, Config{}, nil).sendAndSave(t, "GZIP", otlptest.Compress(t, "gzip", document))
 	require.Equal(t, otlp.None, call.compression)

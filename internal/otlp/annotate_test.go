@@ -8,6 +8,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 )
 
 func TestSetResourceAttributesChangesOnlyTheGivenKeys(t *testing.T) {
@@ -20,7 +21,7 @@ func TestSetResourceAttributesChangesOnlyTheGivenKeys(t *testing.T) {
 	}
 	data, err := new(ptrace.ProtoMarshaler).MarshalTraces(expected)
 	require.NoError(t, err)
-	data = otlp.SetResourceAttributes(data, []otlp.Tag{{Key: "role", Value: "linked"}})
+	data = stored.SetResourceAttributes(data, []otlp.Tag{{Key: "role", Value: "linked"}})
 	actual, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(data)
 	require.NoError(t, err)
 	for _, resource := range expected.ResourceSpans().All() {

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/capturetest"
+	"flowdedup/internal/otlp/otlpjson"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
@@ -122,7 +123,7 @@ func BenchmarkAppendJSON(b *testing.B) {
 	requests := GenerateRequests(b, loadgen.Config{}, benchmarkRequestCount)
 	var output []byte
 	measurePerSpan(b, requests, func(index int) (err error) {
-		output, err = otlp.AppendJSON(output[:0], requests[index])
+		output, err = otlpjson.AppendJSON(output[:0], requests[index])
 		return err
 	})
 }
@@ -134,13 +135,13 @@ func BenchmarkTranscodeJSON(b *testing.B) {
 func measureTranscoding(b *testing.B, requests [][]byte) {
 	var documents [][]byte
 	for _, request := range requests {
-		document, err := otlp.AppendJSON(nil, request)
+		document, err := otlpjson.AppendJSON(nil, request)
 		require.NoError(b, err)
 		documents = append(documents, document)
 	}
 	var output []byte
 	measurePerSpan(b, requests, func(index int) (err error) {
-		output, err = otlp.TranscodeJSON(output[:0], documents[index])
+		output, err = otlpjson.TranscodeJSON(output[:0], documents[index])
 		return err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 )
 
 // A larger field is always a slot.
@@ -21,22 +22,22 @@ func (s *scanState) buildDefinition(span []byte, earlier template.Definition, re
 	for part := range earlier.IterateParts {
 		earlierParts = append(earlierParts, part)
 	}
-	reader, example := fieldReader{data: span}, fieldReader{data: earlier.GetExample()}
-	for offset := 0; reader.readField(); offset = reader.end {
-		field := templateField{data: span[offset:reader.end], tag: reader.tag, valueStart: reader.start - offset}
+	reader, example := wire.FieldReader{Data: span}, wire.FieldReader{Data: earlier.GetExample()}
+	for offset := 0; reader.ReadField(); offset = reader.End {
+		field := templateField{data: span[offset:reader.End], tag: reader.Tag, valueStart: reader.Start - offset}
 		field.earlier = field.data
-		if earlierOffset := example.end; example.readField() {
-			field.earlier = example.data[earlierOffset:example.end]
+		if earlierOffset := example.End; example.ReadField() {
+			field.earlier = example.Data[earlierOffset:example.End]
 		}
-		for ; len(earlierParts) > 0 && earlierParts[0].Offset < example.end; earlierParts = earlierParts[1:] {
+		for ; len(earlierParts) > 0 && earlierParts[0].Offset < example.End; earlierParts = earlierParts[1:] {
 			field.earlierKind = earlierParts[0].Kind
 		}
 		if refillsSlots && field.earlierKind >= template.ValueSlot {
 			field.earlier, field.earlierKind = field.data, 0
 		}
-		if field.tag == tagSpanAttribute {
-			key, _ := splitAttribute(reader.getValue())
-			field.canHaveValueSlot = s.canHaveValueSlot(field.valueStart, len(reader.getValue()))
+		if field.tag == wire.TagSpanAttribute {
+			key, _ := splitAttribute(reader.GetValue())
+			field.canHaveValueSlot = s.canHaveValueSlot(field.valueStart, len(reader.GetValue()))
 			field.canHaveDigits = !s.isTagKey(key) || field.earlierKind == template.Digits
 		}
 		field.addTo(&builder)
@@ -57,8 +58,8 @@ type templateField struct {
 
 // fixedParts is constant.
 var fixedParts = map[uint64]template.Kind{
-	tagTraceID: template.TraceID, tagSpanID: template.SpanID, tagParentID: template.ParentID,
-	tagStartTime: template.StartTime, tagEndTime: template.EndTime,
+	wire.TagTraceID: template.TraceID, wire.TagSpanID: template.SpanID, wire.TagParentID: template.ParentID,
+	wire.TagStartTime: template.StartTime, wire.TagEndTime: template.EndTime,
 }
 
 func (f *templateField) addTo(builder *template.Builder) {
@@ -70,10 +71,10 @@ func (f *templateField) addTo(builder *template.Builder) {
 	switch {
 	case !canBeSlot:
 		builder.AddConstant(f.data)
-	case f.earlierKind == template.FieldSlot || len(f.data) > maxConstantFieldSize || f.tag == tagLink:
+	case f.earlierKind == template.FieldSlot || len(f.data) > maxConstantFieldSize || f.tag == wire.TagLink:
 		builder.AddFieldSlot(f.data[0])
-	case f.tag == tagEvent && f.tryAddEvent(builder), f.tag == tagSpanAttribute && f.tryAddAttribute(builder):
-	case f.tag != tagEvent && bytes.Equal(f.data, f.earlier):
+	case f.tag == wire.TagEvent && f.tryAddEvent(builder), f.tag == wire.TagSpanAttribute && f.tryAddAttribute(builder):
+	case f.tag != wire.TagEvent && bytes.Equal(f.data, f.earlier):
 		builder.AddConstant(f.data)
 	default:
 		builder.AddFieldSlot(f.data[0])
@@ -82,17 +83,17 @@ func (f *templateField) addTo(builder *template.Builder) {
 
 // tryAddEvent adds an event that differs from the earlier one only in its time.
 func (f *templateField) tryAddEvent(builder *template.Builder) bool {
-	reader := fieldReader{data: f.data, end: f.valueStart}
-	return reader.findField(tagEventTime) && builder.TryAddEvent(f.data, f.earlier, reader.start)
+	reader := wire.FieldReader{Data: f.data, End: f.valueStart}
+	return reader.FindField(wire.TagEventTime) && builder.TryAddEvent(f.data, f.earlier, reader.Start)
 }
 
 // tryAddAttribute adds an attribute that consists of a key and a value, in either order.
 func (f *templateField) tryAddAttribute(builder *template.Builder) bool {
-	var value fieldReader
+	var value wire.FieldReader
 	var lengthStart, fieldCount int
-	reader := fieldReader{data: f.data, end: f.valueStart}
-	for offset := reader.end; reader.readField(); offset, fieldCount = reader.end, fieldCount+1 {
-		if f.data[offset] == tagValue {
+	reader := wire.FieldReader{Data: f.data, End: f.valueStart}
+	for offset := reader.End; reader.ReadField(); offset, fieldCount = reader.End, fieldCount+1 {
+		if f.data[offset] == wire.TagValue {
 			value, lengthStart = reader, offset+1
 		}
 	}
@@ -100,21 +101,21 @@ func (f *templateField) tryAddAttribute(builder *template.Builder) bool {
 		return false
 	}
 	// Only the text of a string may vary without a check of its encoding.
-	textStart := value.end
-	if offset := findText(value.getValue()); offset != 0 {
-		textStart = value.start + offset
+	textStart := value.End
+	if offset := findText(value.GetValue()); offset != 0 {
+		textStart = value.Start + offset
 	}
 	if !f.canHaveDigits {
-		textStart = value.end
+		textStart = value.End
 	}
-	return f.earlierKind != template.ValueSlot && builder.TryAddDigits(f.data, f.earlier, textStart, value.end) ||
-		f.canHaveValueSlot && builder.TryAddValueSlot(f.data, f.valueStart, lengthStart, value.end)
+	return f.earlierKind != template.ValueSlot && builder.TryAddDigits(f.data, f.earlier, textStart, value.End) ||
+		f.canHaveValueSlot && builder.TryAddValueSlot(f.data, f.valueStart, lengthStart, value.End)
 }
 
 // findText returns the offset of the text in an AnyValue that is exactly one string of under 16 KiB, or else zero.
 func findText(value []byte) int {
 	switch size := len(value); {
-	case size < 2 || value[0] != tagStringValue:
+	case size < 2 || value[0] != wire.TagStringValue:
 	case size < 0x82 && int(value[1]) == size-2:
 		return 2
 	case size >= 0x83 && size < 1<<14 && int(binary.LittleEndian.Uint16(value[1:])) == (size-3)&0x7f|0x80|(size-3)>>7<<8:

@@ -7,11 +7,14 @@ import (
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
 )
 
 var errMalformedTemplate = errors.New("malformed template")
+
+const maxTemplatePrefetchSize = 2 << 10
 
 // DefinitionReader returns the content of an entry that a record of Columns refers to. It must never change.
 type DefinitionReader func(generation uint32, id columns.EntryID) ([]byte, error)
@@ -42,7 +45,7 @@ func (d *columnDecoder) prefetchTemplates(indexes []uint32) {
 			if err != nil {
 				return
 			}
-			prefetch.LoadBytes(definition, min(len(definition), maxPrefetchSize))
+			prefetch.LoadBytes(definition, min(len(definition), maxTemplatePrefetchSize))
 		}
 	}
 }
@@ -165,7 +168,7 @@ func (c *ColumnScanner) useResource(resource *columns.Reference) error {
 	}
 	fields, err := c.decoder.decodeContext(resource)
 	if err == nil {
-		err = c.state.parseContext(resourceSpansMessage, fields)
+		err = c.state.parseContext(wire.ResourceSpansMessage, fields)
 	}
 	if err == nil && id != columns.Inline {
 		*entry = &derivedEntry{resource: c.state.saveResource()}

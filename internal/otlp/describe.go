@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"flowdedup/internal/otlp/otlpjson"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -30,9 +32,9 @@ type SpanDescription struct {
 	Kind, StatusCode int32
 }
 
-// DescribeTrace describes the spans of data, a part of a StoredTrace, under rules and in stored order.
+// DescribeTrace describes the spans of data, a part of a Trace, under rules and in stored order.
 func DescribeTrace(data []byte, rules *model.IdentityRules) (spans []SpanDescription, err error) {
-	if err := validateMessage(tracesDataMessage, data, 0); err != nil {
+	if err := wire.ValidateMessage(wire.TracesDataMessage, data, 0); err != nil {
 		return nil, err
 	}
 	err = new(Describer).VisitSpans(data, rules, func(span *SpanDescription) { spans = append(spans, *span) })
@@ -60,17 +62,17 @@ func (d *Describer) VisitSpans(data []byte, rules *model.IdentityRules, visit fu
 	labeler := &state.labelers[0]
 	labeler.keepsValues = true
 	var service string
-	for iterator := newSpanIterator(data); iterator.readSpan(); {
-		if iterator.hasNewResource() {
-			state.setResource(mergeOccurrences(iterator.getContext().resource, tagContainerHeader))
+	for iterator := wire.NewSpanIterator(data); iterator.ReadSpan(); {
+		if iterator.HasNewResource() {
+			state.setResource(wire.MergeOccurrences(iterator.GetContext().Resource, wire.TagContainerHeader))
 			service, d.resourceTags = d.copyString(state.serviceName), d.appendOwnTags(d.resourceTags[:0])
 		}
-		if err := state.parseSpan(iterator.getSpan()); err != nil {
+		if err := state.parseSpan(iterator.GetSpan()); err != nil {
 			return err
 		}
-		name := repairUTF8(state.name)
+		name := wire.RepairUTF8(state.name)
 		operation := labeler.rewriteName(name)
-		span.ID, span.ParentID = decodeSpanID(state.spanID), decodeSpanID(state.parentID)
+		span.ID, span.ParentID = wire.DecodeSpanID(state.spanID), wire.DecodeSpanID(state.parentID)
 		span.Service, span.Name, span.Tags = service, d.copyString(name), d.listSpanTags()
 		if span.Operation = span.Name; span.Name != string(operation) {
 			span.Operation = d.copyString(operation)
@@ -97,20 +99,20 @@ func (d *Describer) copyString(text []byte) string {
 	return d.stringBlock.String()[d.stringBlock.Len()-len(text):]
 }
 
-// HasSpanDuration reports whether matches is true for the duration of a span of data, a part of a StoredTrace.
+// HasSpanDuration reports whether matches is true for the duration of a span of data, a part of a Trace.
 // A span without a duration counts as zero.
 func HasSpanDuration(data []byte, matches func(time.Duration) bool) (bool, error) {
 	var span spanParser
-	iterator := newSpanIterator(data)
-	for iterator.readSpan() {
-		if err := span.parseSpan(iterator.getSpan()); err != nil {
+	iterator := wire.NewSpanIterator(data)
+	for iterator.ReadSpan() {
+		if err := span.parseSpan(iterator.GetSpan()); err != nil {
 			return false, err
 		}
 		if matches(max(GetSpanDuration(span.startTime, span.endTime), 0)) {
 			return true, nil
 		}
 	}
-	return false, iterator.getError()
+	return false, iterator.GetError()
 }
 
 // appendOwnTags appends the attributes with tag keys of the resource or the span that was parsed last, by key.
@@ -118,7 +120,7 @@ func (d *Describer) appendOwnTags(tags []Tag) []Tag {
 	labeler := &d.state.labelers[0]
 	for index := range labeler.tags {
 		if tag := &labeler.tags[index]; tag.generation == labeler.generation {
-			d.text = appendValueText(d.text[:0], tag.value)
+			d.text = otlpjson.AppendValueText(d.text[:0], tag.value)
 			tags = append(tags, Tag{Key: tag.key, Value: d.copyString(d.text)})
 		}
 	}
@@ -159,9 +161,9 @@ func insertTag(tags []Tag, tag Tag) []Tag {
 
 func formatStatusCode(code int32) string {
 	switch code {
-	case statusCodeOK:
+	case wire.StatusCodeOK:
 		return "OK"
-	case statusCodeError:
+	case wire.StatusCodeError:
 		return "ERROR"
 	}
 	return strconv.Itoa(int(code))

@@ -2,12 +2,12 @@
 //
 // A request passes through it in this order:
 //
-//	Decompress, TranscodeJSON   payload -> ExportTraceServiceRequest
-//	Scanner.ScanAndEncode       request -> span summaries and a record of Columns, before the acknowledgement
-//	Extractor                   logged record or request -> one fragment per trace ID
-//	Merger                      fragments -> stored trace
-//	StoredTrace.VisitParts      stored trace -> parts in normal form
-//	AppendJSON, DescribeTrace   part -> API responses
+//	Decompress, otlpjson.TranscodeJSON   payload -> ExportTraceServiceRequest
+//	Scanner.ScanAndEncode                request -> span summaries and a record of Columns
+//	Extractor                            logged record or request -> one fragment per trace ID
+//	stored.Merger                        fragments -> stored trace
+//	stored.Trace.VisitParts              stored trace -> parts in normal form
+//	otlpjson.AppendJSON, DescribeTrace   part -> API responses
 //
 // Invariants:
 //   - If Scan accepts a request, every later step succeeds on it and sees exactly the spans that Scan summarized.

@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/prefetch"
 )
 
@@ -30,7 +31,7 @@ type spanEncoder struct {
 }
 
 // useContext validates the fields of a container, unless the dictionary has them, and makes a resource the current one.
-func (s *scanState) useContext(message messageType, fields []byte) (columns.Context, error) {
+func (s *scanState) useContext(message wire.MessageType, fields []byte) (columns.Context, error) {
 	var hash uint64
 	isAdmitted := false
 	if s.dictionary != nil && len(fields) <= exemptContextSize {
@@ -39,7 +40,7 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 		if entry.resource != nil {
 			prefetch.LoadValue(entry.resource)
 		}
-		if isTaken && (entry.resource != nil) == (message == resourceSpansMessage) && bytes.Equal(entry.Fields, fields) {
+		if isTaken && (entry.resource != nil) == (message == wire.ResourceSpansMessage) && bytes.Equal(entry.Fields, fields) {
 			if entry.resource != nil {
 				s.restoreResource(entry.resource)
 			}
@@ -52,7 +53,7 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 		return columns.Context{Fields: fields}, err
 	}
 	entry := contextEntry{Context: columns.Context{Fields: bytes.Clone(fields)}}
-	if message == resourceSpansMessage {
+	if message == wire.ResourceSpansMessage {
 		entry.resource = s.saveResource()
 	}
 	return s.dictionary.addContext(hash, entry), nil
@@ -60,10 +61,10 @@ func (s *scanState) useContext(message messageType, fields []byte) (columns.Cont
 
 // encodeHintedSpans advances reader, which is in a ScopeSpans, over the spans that their first hinted templates
 // summarize, and returns their number. It leaves every other field to the general path.
-func (s *scanState) encodeHintedSpans(reader *fieldReader) (count int) {
+func (s *scanState) encodeHintedSpans(reader *wire.FieldReader) (count int) {
 	for ; ; count++ {
-		start, end := findChild(reader.data, reader.end)
-		span, hinted := reader.data[start:end], s.lookahead.getTemplate()
+		start, end := wire.FindChild(reader.Data, reader.End)
+		span, hinted := reader.Data[start:end], s.lookahead.getTemplate()
 		if end == 0 || !hinted.isComplete {
 			return count
 		}
@@ -71,7 +72,7 @@ func (s *scanState) encodeHintedSpans(reader *fieldReader) (count int) {
 		if !hinted.matcher.MatchSpan(span, literals, packed, &s.match) || !s.tryAddMatch(span, hinted) {
 			return count
 		}
-		reader.end = end
+		reader.End = end
 		s.lookahead.skipSpan()
 	}
 }
@@ -85,7 +86,7 @@ func (s *scanState) tryAddMatch(span []byte, matched *spanTemplate) bool {
 			return false
 		}
 	}
-	if match.SpanID == 0 || match.TraceID == [traceIDSize]byte{} {
+	if match.SpanID == 0 || match.TraceID == [wire.TraceIDSize]byte{} {
 		return false
 	}
 	if s.writer == &s.ownWriter {
@@ -126,7 +127,7 @@ func (s *scanState) encodeSpan(span []byte) error {
 	if isAccepted, err := s.summarizeSpan(span); !isAccepted {
 		return err
 	}
-	traceID := (*[traceIDSize]byte)(s.traceID)
+	traceID := (*[wire.TraceIDSize]byte)(s.traceID)
 	if matched == nil || isFrequent {
 		matched = s.learnTemplate(span, shapes, isFrequent)
 	}
@@ -167,12 +168,12 @@ func IsValidSlot(literal []byte, fieldTag byte) bool {
 	content := getSlotContent(literal)
 	switch {
 	case fieldTag == 0:
-		return findText(content) != 0 || isInteger(content) || validateMessage(anyValueMessage, content, 0) == nil
-	case fieldTag == tagEvent && skipPlainEvent(content):
+		return findText(content) != 0 || isInteger(content) || wire.ValidateMessage(wire.AnyValueMessage, content, 0) == nil
+	case fieldTag == wire.TagEvent && wire.SkipPlainEvent(content):
 		return true
 	}
-	field := fieldReader{data: literal, tag: uint64(fieldTag), start: len(literal) - len(content), end: len(literal)}
-	return field.validateField(spanMessage, 0) == nil
+	field := wire.FieldReader{Data: literal, Tag: uint64(fieldTag), Start: len(literal) - len(content), End: len(literal)}
+	return field.ValidateField(wire.SpanMessage, 0) == nil
 }
 
 func getSlotContent(literal []byte) []byte {
@@ -182,7 +183,7 @@ func getSlotContent(literal []byte) []byte {
 
 // isInteger reports whether value, an AnyValue, is exactly one integer.
 func isInteger(value []byte) bool {
-	if len(value) < 2 || value[0] != tagIntValue {
+	if len(value) < 2 || value[0] != wire.TagIntValue {
 		return false
 	}
 	_, size := binary.Uvarint(value[1:])

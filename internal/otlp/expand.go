@@ -5,6 +5,7 @@ import (
 
 	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -13,18 +14,20 @@ type Expander struct{ rebuilder template.Rebuilder }
 
 // ExpandFragments returns the spans of fragments as one TracesData, as they were received. It overwrites buffer.
 func (e *Expander) ExpandFragments(buffer []byte, id *model.TraceID, fragments []compact.Fragment) ([]byte, error) {
-	size := attributeWindowSize // With the spare capacity, a parser of the result stays on its fast path.
+	size := wire.AttributeWindowSize // With the spare capacity, a parser of the result stays on its fast path.
 	for index := range fragments {
 		size += fragments[index].Size
 	}
-	builder := traceBuilder{output: slices.Grow(buffer[:0], size)}
-	addSpan := func(resource, scope, span []byte) { builder.addSpan(spanContext{resource, scope}, span) }
+	builder := wire.TraceBuilder{Output: slices.Grow(buffer[:0], size)}
+	addSpan := func(resource, scope, span []byte) {
+		builder.AddSpan(wire.SpanContext{Resource: resource, Scope: scope}, span)
+	}
 	for index := range fragments {
-		if err := fragments[index].VisitSpans((*[traceIDSize]byte)(id), &e.rebuilder, addSpan); err != nil {
+		if err := fragments[index].VisitSpans((*[wire.TraceIDSize]byte)(id), &e.rebuilder, addSpan); err != nil {
 			return nil, err
 		}
 	}
-	return builder.closeContainers(), nil
+	return builder.CloseContainers(), nil
 }
 
 // buildCompactFragment returns the encoded compact.Fragment of list, whose spans are at e.spanIndexes.
@@ -34,7 +37,7 @@ func (e *Extractor) buildCompactFragment(traceIndex int, list spanList) ([]byte,
 	for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
 		if e.spans[index].context != contextIndex {
 			contextIndex = e.spans[index].context
-			e.compactBuilder.SetContext(e.contexts[contextIndex].resource, e.contexts[contextIndex].scope)
+			e.compactBuilder.SetContext(e.contexts[contextIndex].Resource, e.contexts[contextIndex].Scope)
 		}
 		var values template.Values
 		definition, literals, err := decoder.readSpan(&decoder.Spans[e.spanIndexes[index]], &values)

@@ -6,6 +6,7 @@ import (
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/compact"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -27,7 +28,7 @@ type Extractor struct {
 	// spans is in the request's order. lists has the spans of each ID of traces, unless that repeats an earlier ID.
 	spans    []selectedSpan
 	lists    []spanList
-	contexts []spanContext
+	contexts []wire.SpanContext
 
 	// The spans are in requestSpans, or at spanIndexes in the record of decoder.
 	parser       spanParser
@@ -73,12 +74,12 @@ func (e *Extractor) ExtractFromColumns(
 // VisitTraces calls visit, in order, for each of ids that has spans which Scan accepted in request.
 func (e *Extractor) VisitTraces(request []byte, ids []model.TraceID, visit FragmentVisitor) error {
 	e.beginRequest(ids)
-	iterator := newSpanIterator(request)
-	for iterator.readSpan() {
-		span := iterator.getSpan()
+	iterator := wire.NewSpanIterator(request)
+	for iterator.ReadSpan() {
+		span := iterator.GetSpan()
 		traceID := getLeadingTraceID(span)
 		if traceID == nil {
-			if traceID = findLastValue(span, tagTraceID); len(traceID) != traceIDSize {
+			if traceID = wire.FindLastValue(span, wire.TagTraceID); len(traceID) != wire.TraceIDSize {
 				continue
 			}
 		}
@@ -92,13 +93,13 @@ func (e *Extractor) VisitTraces(request []byte, ids []model.TraceID, visit Fragm
 		if e.parser.getRejection() != "" {
 			continue
 		}
-		if iterator.hasNewScope() {
-			e.contexts = append(e.contexts, iterator.getContext())
+		if iterator.HasNewScope() {
+			e.contexts = append(e.contexts, iterator.GetContext())
 		}
 		e.requestSpans = append(e.requestSpans, span)
 		e.selectSpan(selection)
 	}
-	if err := iterator.getError(); err != nil {
+	if err := iterator.GetError(); err != nil {
 		return err
 	}
 	return e.writeFragments(visit, e.newJoiner(func(index int32) ([]byte, error) { return e.requestSpans[index], nil }))
@@ -146,7 +147,7 @@ func (e *Extractor) selectGroup(group *columns.Group) error {
 			if resourceError != nil || scopeError != nil {
 				return errors.Join(resourceError, scopeError)
 			}
-			e.contexts, hasContext = append(e.contexts, spanContext{resource, scope}), true
+			e.contexts, hasContext = append(e.contexts, wire.SpanContext{Resource: resource, Scope: scope}), true
 		}
 		e.spanIndexes = append(e.spanIndexes, index)
 		e.selectSpan(selection)
@@ -179,15 +180,15 @@ type fragmentBuilder func(traceIndex int, list spanList) ([]byte, error)
 // newJoiner returns a builder of TracesData messages, which calls getSpan with indexes in e.spans.
 func (e *Extractor) newJoiner(getSpan func(index int32) ([]byte, error)) fragmentBuilder {
 	return func(_ int, list spanList) ([]byte, error) {
-		builder := traceBuilder{output: e.output[:0]}
+		builder := wire.TraceBuilder{Output: e.output[:0]}
 		for index := list.first; list.count > 0; index, list.count = e.spans[index].next, list.count-1 {
 			span, err := getSpan(index)
 			if err != nil {
 				return nil, err
 			}
-			builder.addSpan(e.contexts[e.spans[index].context], span)
+			builder.AddSpan(e.contexts[e.spans[index].context], span)
 		}
-		return builder.closeContainers(), nil
+		return builder.CloseContainers(), nil
 	}
 }
 

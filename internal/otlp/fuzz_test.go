@@ -15,8 +15,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -32,7 +35,7 @@ func FuzzScan(f *testing.F) {
 	for _, span := range listRejectedSpans() {
 		f.Add(EncodeRequest(span, EncodeSpan(2, 2, EncodeLink(1))))
 	}
-	f.Add(encodeTagged(EncodeNestedValue(otlp.MaxNesting)))
+	f.Add(encodeTagged(EncodeNestedValue(wire.MaxNesting)))
 	f.Add(EncodeField(1, EncodeField(1000, EncodeSpan(1, 1))))
 	f.Add(transcodeDocument(f, completeDocument))
 	f.Add(RemarshalWithPdata(f, transcodeDocument(f, completeDocument)))
@@ -47,7 +50,7 @@ func FuzzScan(f *testing.F) {
 		result, err := scanner.Scan(request, rules, &batch)
 		if errors.Is(err, otlp.ErrNeedsNormalization) {
 			var normalized []byte
-			if normalized, err = otlp.Normalize(request); err == nil {
+			if normalized, err = wire.Normalize(request); err == nil {
 				request = normalized
 				result, err = scanner.Scan(request, rules, &batch)
 				require.NoError(t, err)
@@ -58,9 +61,9 @@ func FuzzScan(f *testing.F) {
 			require.Error(t, errors.Join(referenceError, strictError), "Scan: %v", err)
 			return
 		}
-		stored := checkStoredTraces(t, request, rules, decodeBatch(&batch))
-		document := checkRendering(t, stored)
-		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(stored)
+		storedData := checkStoredTraces(t, request, rules, decodeBatch(&batch))
+		document := checkRendering(t, storedData)
+		decoded, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(storedData)
 		if err != nil {
 			require.ErrorContains(t, err, "recursion depth", "pdata's limit is below MaxNesting")
 			return
@@ -75,8 +78,8 @@ func FuzzScan(f *testing.F) {
 	})
 }
 
-// checkStoredTraces requires that each stored trace has the scanned span IDs and labels. It returns all traces.
-func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spans []scannedSpan) (stored []byte) {
+// checkStoredTraces requires that each storedData trace has the scanned span IDs and labels. It returns all traces.
+func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spans []scannedSpan) (storedData []byte) {
 	expected := map[model.TraceID]map[[3]uint64]bool{}
 	for _, span := range spans {
 		if expected[span.traceID] == nil {
@@ -90,19 +93,19 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 	for index, fragment := range fragments {
 		trace := mergeFragments(t, fragment)
 		require.Equal(t, trace, mergeFragments(t, fragment, trace.Data))
-		normalized, err := otlp.Normalize(fragment)
+		normalized, err := wire.Normalize(fragment)
 		require.NoError(t, err)
 		require.Equal(t, mergeFragments(t, normalized), trace)
 		descriptions, err := otlp.DescribeTrace(trace.Data, rules.Current)
 		require.NoError(t, err)
-		if joined := new(otlp.Merger).JoinFragments([][]byte{fragment}, len(descriptions)); joined != nil {
+		if joined := new(stored.Merger).JoinFragments([][]byte{fragment}, len(descriptions)); joined != nil {
 			joinedDescriptions, err := otlp.DescribeTrace(joined, rules.Current)
 			require.NoError(t, err)
 			require.Equal(t, descriptions, joinedDescriptions)
-			document, err := otlp.AppendJSON(nil, joined)
+			document, err := otlpjson.AppendJSON(nil, joined)
 			require.NoError(t, err)
 			require.Equal(t, string(checkRendering(t, normalized)), string(document))
-			require.Equal(t, trace.Data, readWholeTrace(t, otlp.StoredTrace{Data: joined}))
+			require.Equal(t, trace.Data, readWholeTrace(t, stored.Trace{Data: joined}))
 		}
 		actual := map[[3]uint64]bool{}
 		for _, span := range descriptions {
@@ -112,21 +115,21 @@ func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spa
 			actual[[3]uint64{span.ID, span.ParentID, span.Label}] = true
 		}
 		require.Equal(t, expected[ids[index]], actual)
-		stored = append(stored, trace.Data...)
+		storedData = append(storedData, trace.Data...)
 	}
-	return stored
+	return storedData
 }
 
-// checkRendering requires that stored passes a strict decoder and survives a round trip through OTLP/JSON.
-func checkRendering(t *testing.T, stored []byte) (document []byte) {
-	require.NoError(t, proto.Unmarshal(stored, new(tracepb.TracesData)))
-	document, err := otlp.AppendJSON(nil, stored)
+// checkRendering requires that storedData passes a strict decoder and survives a round trip through OTLP/JSON.
+func checkRendering(t *testing.T, storedData []byte) (document []byte) {
+	require.NoError(t, proto.Unmarshal(storedData, new(tracepb.TracesData)))
+	document, err := otlpjson.AppendJSON(nil, storedData)
 	require.NoError(t, err)
 	require.True(t, json.Valid(document) && utf8.Valid(document), "%q", document)
-	if len(stored) > 0 {
-		require.LessOrEqual(t, len(document), otlp.MeasureJSON(stored))
+	if len(storedData) > 0 {
+		require.LessOrEqual(t, len(document), otlpjson.MeasureJSON(storedData))
 	}
-	again, err := otlp.AppendJSON(nil, transcodeDocument(t, string(document)))
+	again, err := otlpjson.AppendJSON(nil, transcodeDocument(t, string(document)))
 	require.NoError(t, err)
 	require.Equal(t, string(document), string(again))
 	return document
@@ -139,9 +142,10 @@ func FuzzTranscodeJSON(f *testing.F) {
 		f.Add(document)
 	}
 	f.Fuzz(func(t *testing.T, document string) {
-		if request, err := otlp.TranscodeJSON(nil, []byte(otlp.ByteOrderMark+document)); err == nil && request != nil {
+		request, err := otlpjson.TranscodeJSON(nil, []byte(otlpjson.ByteOrderMark+document))
+		if err == nil && request != nil {
 			require.True(t, json.Valid([]byte(document)))
-			normalized, err := otlp.Normalize(request)
+			normalized, err := wire.Normalize(request)
 			require.NoError(t, err)
 			checkRendering(t, normalized)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/wire"
 )
 
 // A dictionary has a bucket of hints and a counter of sightings for each of these numbers of bytes.
@@ -126,44 +127,44 @@ func (t sightingTable) countSighting(hash uint64, threshold uint8) bool {
 
 // guessNameAndKind reads a span that has not been validated. A wrong result only misses a hint.
 func guessNameAndKind(span []byte) (name []byte, kind byte) {
-	const idsSize, timesSize = 2*minFieldOverhead + traceIDSize + spanIDSize, 2 * (1 + 8)
-	reader := fieldReader{data: span}
-	if len(span) > 2*idsSize && span[0] == tagTraceID {
-		if reader.end = idsSize; span[idsSize] == tagParentID && span[idsSize+1] == spanIDSize {
-			reader.end += minFieldOverhead + spanIDSize
+	const idsSize, timesSize = 2*wire.MinFieldOverhead + wire.TraceIDSize + wire.SpanIDSize, 2 * (1 + 8)
+	reader := wire.FieldReader{Data: span}
+	if len(span) > 2*idsSize && span[0] == wire.TagTraceID {
+		if reader.End = idsSize; span[idsSize] == wire.TagParentID && span[idsSize+1] == wire.SpanIDSize {
+			reader.End += wire.MinFieldOverhead + wire.SpanIDSize
 		}
 	} else if len(span) > 2*idsSize {
 		if name := findTrailingName(span[:len(span)-idsSize]); name != nil {
 			return name, 0
 		}
 	}
-	if !reader.findField(tagSpanName) {
+	if !reader.FindField(wire.TagSpanName) {
 		return nil, 0
 	}
-	rest := span[reader.end:]
-	if len(rest) > timesSize && rest[0] == tagStartTime {
+	rest := span[reader.End:]
+	if len(rest) > timesSize && rest[0] == wire.TagStartTime {
 		rest = rest[timesSize:]
 	}
-	if len(rest) > 1 && rest[0] == tagSpanKind {
+	if len(rest) > 1 && rest[0] == wire.TagSpanKind {
 		kind = rest[1]
 	}
-	return reader.getValue(), kind
+	return reader.GetValue(), kind
 }
 
 // findTrailingName searches fields, a span of pdata without its trace and span IDs, from the end: there come the
 // parent ID, the flags and the name. The result also has the name's prefix, and two bytes of the kind or the start time
 // before that.
 func findTrailingName(fields []byte) []byte {
-	const parentFieldSize, flagsFieldSize, maxTrailingNameSize = minFieldOverhead + spanIDSize, 6, 64
-	end := len(fields) - minFieldOverhead
-	if binary.LittleEndian.Uint16(fields[len(fields)-parentFieldSize:]) == tagParentID|spanIDSize<<8 {
+	const parentFieldSize, flagsFieldSize, maxTrailingNameSize = wire.MinFieldOverhead + wire.SpanIDSize, 6, 64
+	end := len(fields) - wire.MinFieldOverhead
+	if binary.LittleEndian.Uint16(fields[len(fields)-parentFieldSize:]) == wire.TagParentID|wire.SpanIDSize<<8 {
 		end = len(fields) - parentFieldSize
 	}
-	if binary.LittleEndian.Uint16(fields[end-flagsFieldSize:]) == tagSpanFlags|0x80|tagSpanFlags>>7<<8 {
+	if binary.LittleEndian.Uint16(fields[end-flagsFieldSize:]) == wire.TagSpanFlags|0x80|wire.TagSpanFlags>>7<<8 {
 		end -= flagsFieldSize
 	}
 	for rest := fields[max(end-maxTrailingNameSize, 0):end]; ; {
-		index := bytes.IndexByte(rest, tagSpanName)
+		index := bytes.IndexByte(rest, wire.TagSpanName)
 		if rest = rest[index+1:]; index < 0 || len(rest) == 0 {
 			return nil
 		}

@@ -66,7 +66,7 @@ func compileKeepRules(rules *model.EpochRules) (*compiledKeepRules, error) {
 	return compiled, nil
 }
 
-// setResource takes a result of getContainerFields.
+// setResource takes a result of GetContainerFields.
 func (k *keepMatcher) setResource(fields []byte) {
 	if k.filters != nil {
 		k.resource = k.filters.EvaluateResource(fields)

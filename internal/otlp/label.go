@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -192,7 +193,7 @@ func (l *labeler) addSpanAttribute(key, value []byte) {
 
 // saveSpanTerms returns the terms of the current span. They refer to the memory of name.
 func (l *labeler) saveSpanTerms(name []byte, statusCode int32) spanTerms {
-	saved := spanTerms{sum: l.spanSum - l.resource.sum + l.computeStatusTerm(statusCode), name: repairUTF8(name)}
+	saved := spanTerms{sum: l.spanSum - l.resource.sum + l.computeStatusTerm(statusCode), name: wire.RepairUTF8(name)}
 	saved.nameTerm = hashName(saved.name)
 	for index, tag := range l.tags {
 		if tag.generation == l.generation {
@@ -245,7 +246,7 @@ func (l *labeler) findTag(key []byte) *tagState {
 
 // computeLabel returns the label hash of the current span, and whether a name rule ignores it.
 func (l *labeler) computeLabel(name []byte, statusCode int32, isIgnorable bool) (label uint64, isIgnored bool) {
-	nameTerm, isIgnored := l.computeNameTerm(repairUTF8(name))
+	nameTerm, isIgnored := l.computeNameTerm(wire.RepairUTF8(name))
 	return l.applyIgnoreRules(l.combineTerms(nameTerm, statusCode), isIgnored && isIgnorable)
 }
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 )
 
 // labelSlots lists the slots of a template that hold the name, the status or a tag's value. With them, a template that
@@ -36,30 +37,30 @@ type slotTag struct {
 func (s *scanState) findLabelSlots(definition template.Definition) (found *labelSlots, isSufficient bool, err error) {
 	example, slotCount := definition.GetExample(), 0
 	var slots []labelSlot
-	reader := fieldReader{data: example}
+	reader := wire.FieldReader{Data: example}
 	for part := range definition.IterateParts {
-		for reader.end <= part.Offset {
-			if !reader.readField() {
+		for reader.End <= part.Offset {
+			if !reader.ReadField() {
 				return nil, false, errMalformedTemplate
 			}
 		}
-		slot, key := labelSlot{index: slotCount, fieldTag: reader.tag}, []byte(nil)
+		slot, key := labelSlot{index: slotCount, fieldTag: reader.Tag}, []byte(nil)
 		if part.Kind >= template.ValueSlot {
 			slotCount++
 		}
 		switch {
-		case reader.tag == tagLink, reader.tag == tagSpanAttribute && part.Kind == template.FieldSlot:
+		case reader.Tag == wire.TagLink, reader.Tag == wire.TagSpanAttribute && part.Kind == template.FieldSlot:
 			return nil, false, nil
-		case reader.tag == tagSpanAttribute:
-			key = findLastValue(reader.getValue(), tagKey)
+		case reader.Tag == wire.TagSpanAttribute:
+			key = wire.FindLastValue(reader.GetValue(), wire.TagKey)
 			if !s.isTagKey(key) {
 				continue
 			}
 			slot.tags = s.describeSlotTags(key)
-		case reader.tag != tagSpanName && reader.tag != tagStatus:
+		case reader.Tag != wire.TagSpanName && reader.Tag != wire.TagStatus:
 			continue
 		}
-		if part.Kind < template.ValueSlot || countFields(example, reader.tag, key) != 1 {
+		if part.Kind < template.ValueSlot || countFields(example, reader.Tag, key) != 1 {
 			return nil, false, nil
 		}
 		slots = append(slots, slot)
@@ -81,8 +82,8 @@ func (s *scanState) describeSlotTags(key []byte) (tags [2]slotTag) {
 
 // countFields returns the number of fields of span with tag. An attribute counts only if it has key.
 func countFields(span []byte, tag uint64, key []byte) (count int) {
-	for reader := (fieldReader{data: span}); reader.findField(tag); {
-		if tag != tagSpanAttribute || bytes.Equal(findLastValue(reader.getValue(), tagKey), key) {
+	for reader := (wire.FieldReader{Data: span}); reader.FindField(tag); {
+		if tag != wire.TagSpanAttribute || bytes.Equal(wire.FindLastValue(reader.GetValue(), wire.TagKey), key) {
 			count++
 		}
 	}
@@ -91,10 +92,10 @@ func countFields(span []byte, tag uint64, key []byte) (count int) {
 
 // getLabelForm is getAttributeValue for a valid AnyValue.
 func (p *spanParser) getLabelForm(value []byte) []byte {
-	if (findText(value) == 2 || isInteger(value)) && isNormalScalar(value) {
+	if (findText(value) == 2 || isInteger(value)) && wire.IsNormalScalar(value) {
 		return value
 	}
-	p.valueBuffer = labelForm.appendMessage(p.valueBuffer[:0], anyValueMessage, value)
+	p.valueBuffer = wire.LabelForm.AppendMessage(p.valueBuffer[:0], wire.AnyValueMessage, value)
 	return p.valueBuffer
 }
 
@@ -117,13 +118,13 @@ func (s *scanState) evaluateLabelSlots(common *templateSummary, literals []byte)
 			literals = literals[max(size, 0):]
 		}
 		switch slot.fieldTag {
-		case tagSpanName:
-			name := repairUTF8(content)
+		case wire.TagSpanName:
+			name := wire.RepairUTF8(content)
 			term := hashName(name)
 			for labeler := range s.labelers {
 				result.terms[labeler].name, result.terms[labeler].nameTerm = name, term
 			}
-		case tagStatus:
+		case wire.TagStatus:
 			s.statusCode, s.kind = 0, common.labelSlots.kind
 			_ = s.parseStatus(content) // It is valid.
 			result.class = s.getClass()

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 )
 
 // A span has two shapes. The template of its general shape serves all services and names that have its attribute keys.
@@ -31,31 +32,31 @@ type spanShapes struct{ general, specific uint64 }
 // attribute keys and event names, in the same order. The specific shape adds what determines the label.
 func (s *scanState) hashShapes(span []byte) spanShapes {
 	var general, specific uint64
-	reader := fieldReader{data: span}
+	reader := wire.FieldReader{Data: span}
 	eventCount := 0
-	for count, offset := 0, 0; reader.readField(); count, offset = count+1, reader.end {
-		term := reader.tag
-		switch value := reader.getValue(); reader.tag {
-		case tagSpanAttribute:
+	for count, offset := 0, 0; reader.ReadField(); count, offset = count+1, reader.End {
+		term := reader.Tag
+		switch value := reader.GetValue(); reader.Tag {
+		case wire.TagSpanAttribute:
 			key, attributeValue := guessKeyAndValue(value)
 			term = xxh3.Hash(key)
-			if len(value) > 0 && s.canHaveValueSlot(reader.start-offset, len(value)) {
+			if len(value) > 0 && s.canHaveValueSlot(reader.Start-offset, len(value)) {
 				term += uint64(value[0])
 			}
 			if s.isTagKey(key) {
 				specific = mixHash(specific, xxh3.Hash(attributeValue))
 			}
-		case tagTraceID, tagSpanID, tagTraceState, tagStartTime, tagEndTime:
-		case tagParentID:
+		case wire.TagTraceID, wire.TagSpanID, wire.TagTraceState, wire.TagStartTime, wire.TagEndTime:
+		case wire.TagParentID:
 			term += uint64(len(value)) << 8
-		case tagSpanName:
+		case wire.TagSpanName:
 			specific = mixHash(specific, xxh3.Hash(value))
-		case tagStatus:
-			specific = mixHash(specific, xxh3.Hash(findLastValue(value, tagStatusCode)))
-		case tagEvent:
-			term, eventCount = xxh3.HashSeed(findLastValue(value, tagEventName), term), eventCount+1
+		case wire.TagStatus:
+			specific = mixHash(specific, xxh3.Hash(wire.FindLastValue(value, wire.TagStatusCode)))
+		case wire.TagEvent:
+			term, eventCount = xxh3.HashSeed(wire.FindLastValue(value, wire.TagEventName), term), eventCount+1
 			specific = mixHash(specific, hashLargeEvent(value))
-		case tagLink:
+		case wire.TagLink:
 			eventCount++
 		default:
 			term = xxh3.HashSeed(value, term)
@@ -72,23 +73,23 @@ func (s *scanState) hashShapes(span []byte) spanShapes {
 func guessKeyAndValue(attribute []byte) (key, value []byte) {
 	if len(attribute) >= 2 && attribute[1] < 0x80 && 2+int(attribute[1]) <= len(attribute) {
 		first, rest := attribute[2:2+attribute[1]], attribute[2+attribute[1]:]
-		if attribute[0] == tagKey {
+		if attribute[0] == wire.TagKey {
 			return first, rest
 		}
-		if len(rest) >= 2 && rest[0] == tagKey && int(rest[1]) == len(rest)-2 {
+		if len(rest) >= 2 && rest[0] == wire.TagKey && int(rest[1]) == len(rest)-2 {
 			return rest[2:], first
 		}
 	}
-	return findLastValue(attribute, tagKey), attribute
+	return wire.FindLastValue(attribute, wire.TagKey), attribute
 }
 
 // hashLargeEvent omits the time. It returns zero for an event below minSpecificEventSize.
 func hashLargeEvent(event []byte) uint64 {
-	reader := fieldReader{data: event}
-	if len(event) < minSpecificEventSize || !reader.findField(tagEventTime) {
+	reader := wire.FieldReader{Data: event}
+	if len(event) < minSpecificEventSize || !reader.FindField(wire.TagEventTime) {
 		return 0
 	}
-	return mixHash(xxh3.Hash(event[:reader.start]), xxh3.Hash(event[reader.end:]))
+	return mixHash(xxh3.Hash(event[:reader.Start]), xxh3.Hash(event[reader.End:]))
 }
 
 func mixHash(hash, term uint64) uint64 {

@@ -4,14 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
 const (
 	// MaxRequestSize is the limit on a request's size after decompression.
 	MaxRequestSize = 64 << 20
-	// MaxNesting is the limit on the arrays and maps that enclose one another in an attribute value.
-	MaxNesting = 64
 
 	// Every extracted trace has its own copy of the resource and the scope, so a small request could expand to
 	// terabytes. maxRepeatedSize bounds the further copies of what exceeds exemptContextSize in each of them.
@@ -26,7 +25,6 @@ const (
 // The errors for a request that exceeds a limit.
 var (
 	ErrTooLarge = fmt.Errorf("request exceeds the size limit of %d MiB after decompression", MaxRequestSize>>20)
-	ErrTooDeep  = fmt.Errorf("attribute nesting exceeds the depth limit of %d", MaxNesting)
 
 	ErrContextTooLarge = fmt.Errorf(
 		"resources and scopes over %d KiB exceed the limit of %d MiB when copied to each trace",
@@ -49,14 +47,14 @@ func (s *scanState) chargeContext(contextSize, traceCount int) error {
 }
 
 // countTraces returns the number of distinct trace IDs in container, a ResourceSpans or a ScopeSpans.
-func countTraces(message messageType, container []byte) int {
-	iterator := spanIterator{scopes: fieldReader{data: container}}
-	if message == scopeSpansMessage {
-		iterator = spanIterator{spans: fieldReader{data: container}}
+func countTraces(message wire.MessageType, container []byte) int {
+	iterator := wire.SpanIterator{Scopes: wire.FieldReader{Data: container}}
+	if message == wire.ScopeSpansMessage {
+		iterator = wire.SpanIterator{Spans: wire.FieldReader{Data: container}}
 	}
 	var ids []model.TraceID
-	for iterator.readSpan() {
-		if id := findLastValue(iterator.getSpan(), tagTraceID); len(id) == traceIDSize {
+	for iterator.ReadSpan() {
+		if id := wire.FindLastValue(iterator.GetSpan(), wire.TagTraceID); len(id) == wire.TraceIDSize {
 			ids = append(ids, model.TraceID(id))
 		}
 	}

@@ -10,8 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 )
 
 // Quadratic time takes hours for these spans, and linear time a fraction of a second.
@@ -22,7 +25,7 @@ func TestManyAttributesThatAreNotScalarsAreMergedInLinearTime(t *testing.T) {
 			t.Parallel()
 			request, results := EncodeRequest(EncodeSpan(1, 1, attributes, otherFields)), make(chan []byte, 1)
 			go func() {
-				merged, _ := new(otlp.Merger).MergeFragments([][]byte{request})
+				merged, _ := new(stored.Merger).MergeFragments([][]byte{request})
 				results <- merged
 			}()
 			select {
@@ -38,15 +41,15 @@ func TestManyAttributesThatAreNotScalarsAreMergedInLinearTime(t *testing.T) {
 func TestNestedOccurrencesAreCopiedOnce(t *testing.T) {
 	leaf := EncodeString(1, strings.Repeat("x", 1<<20))
 	divided, whole := leaf, leaf
-	for range otlp.MaxNesting / 2 {
+	for range wire.MaxNesting / 2 {
 		divided = slices.Concat(EncodeField(5, EncodeField(1, divided)), EncodeField(5, EncodeField(1)))
 		entry := EncodeField(1, EncodeField(2, divided), EncodeString(1, "k"), EncodeField(2))
 		divided = slices.Concat(EncodeField(6), EncodeField(6, entry))
 		whole = EncodeField(6, EncodeAttribute(1, "k", EncodeField(5, EncodeField(1, whole), EncodeField(1))))
 	}
 	for name, convert := range map[string]func([]byte) ([]byte, error){
-		"Normalize":  otlp.Normalize,
-		"AppendJSON": func(request []byte) ([]byte, error) { return otlp.AppendJSON(nil, request) },
+		"Normalize":  wire.Normalize,
+		"AppendJSON": func(request []byte) ([]byte, error) { return otlpjson.AppendJSON(nil, request) },
 	} {
 		expected, err := convert(EncodeRequest(EncodeSpan(1, 1, EncodeAttribute(9, "v", whole))))
 		require.NoError(t, err)
@@ -71,7 +74,7 @@ func TestOnlyTheReportedWarningIsTranscoded(t *testing.T) {
 	// The first resource has a child and the second one is invalid, so Scan reports neither.
 	document := `{"resourceSpans":[{"scopeSpans":[{}],"a":[]},{"resource":1,"b":[]}` +
 		strings.Repeat(`,{"c":[]}`, 1000) + `]}`
-	request, err := otlp.TranscodeJSON(nil, []byte(document))
+	request, err := otlpjson.TranscodeJSON(nil, []byte(document))
 	require.NoError(t, err)
 	require.Less(t, len(request), len(document))
 	result, err := new(otlp.Scanner).Scan(request, newRules(), new(summary.Batch))

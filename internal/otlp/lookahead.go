@@ -5,6 +5,7 @@ import (
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/prefetch"
 )
 
@@ -18,7 +19,7 @@ const (
 // lookahead reads the spans of a request ahead of the scan. A template's bytes are three dependent loads away from its
 // span, and thousands are in use, so one span at a time would mostly wait for memory.
 type lookahead struct {
-	iterator    spanIterator
+	iterator    wire.SpanIterator
 	table       *hintTable
 	next, count uint
 	// templates has the first hinted template of each span. From count on it has noTemplate, as far as prefetches reach.
@@ -26,7 +27,7 @@ type lookahead struct {
 }
 
 func (l *lookahead) setRequest(request []byte, table *hintTable) {
-	l.iterator, l.table = newSpanIterator(request), table
+	l.iterator, l.table = wire.NewSpanIterator(request), table
 	l.readSpans()
 }
 
@@ -44,14 +45,14 @@ func (l *lookahead) skipSpan() {
 
 func (l *lookahead) readSpans() {
 	var keys [lookaheadSpans]nameKeys
-	count, spans := 0, &l.iterator.spans
+	count, spans := 0, &l.iterator.Spans
 	for ; count < lookaheadSpans; count++ {
-		if start, end := findChild(spans.data, spans.end); end != 0 {
-			spans.start, spans.end = start, end
-		} else if !l.iterator.readSpan() {
+		if start, end := wire.FindChild(spans.Data, spans.End); end != 0 {
+			spans.Start, spans.End = start, end
+		} else if !l.iterator.ReadSpan() {
 			break
 		}
-		keys[count] = computeNameKeys(spans.getValue())
+		keys[count] = computeNameKeys(spans.GetValue())
 	}
 	// This is guessID, in loops so short that their cache misses overlap.
 	var buckets [lookaheadSpans][2]uint64

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/stored"
 )
 
 func TestMergingAllocatesLittleMoreThanItsResult(t *testing.T) {
@@ -20,7 +20,7 @@ func TestMergingAllocatesLittleMoreThanItsResult(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	merged, err := new(otlp.Merger).MergeFragments(fragments)
+	merged, err := new(stored.Merger).MergeFragments(fragments)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
 	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), len(merged)*5/4)

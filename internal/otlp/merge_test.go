@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 )
 
@@ -21,7 +22,7 @@ type mergedTrace struct {
 // mergeFragments merges fragments in one call, and requires that one call for each keeps the same spans.
 func mergeFragments(t *testing.T, fragments ...[]byte) mergedTrace {
 	t.Helper()
-	var whole, chunked otlp.Merger
+	var whole, chunked stored.Merger
 	data, err := whole.MergeFragments(fragments)
 	require.NoError(t, err)
 	var concatenated []byte
@@ -134,7 +135,7 @@ func TestMergerRetainsAFewDozenBytesPerSpan(t *testing.T) {
 		runtime.ReadMemStats(&statistics)
 		return int(statistics.HeapAlloc)
 	}
-	var merger otlp.Merger
+	var merger stored.Merger
 	initialSize, name := measureHeap(), EncodeField(5, make([]byte, 300))
 	for chunk := range uint64(chunkCount) {
 		var spans []byte
@@ -150,7 +151,7 @@ func TestMergerRetainsAFewDozenBytesPerSpan(t *testing.T) {
 	runtime.KeepAlive(&merger)
 }
 
-func readWholeTrace(t testing.TB, trace otlp.StoredTrace) (data []byte) {
+func readWholeTrace(t testing.TB, trace stored.Trace) (data []byte) {
 	require.NoError(t, trace.VisitParts(otlp.MaxRequestSize, func(part []byte) error {
 		data = append(data, part...)
 		return nil
@@ -163,16 +164,16 @@ func TestJoinedTraceIsReadInNormalForm(t *testing.T) {
 		EncodeRequest(EncodeSpan(1, 1, EncodeString(5, "replaced"), EncodeVarint(6, 0), EncodeString(5, "a\xffb"))),
 		EncodeRequest(EncodeSpan(1, 2, EncodeFixed64(8, 2), EncodeFixed64(7, 1))),
 	}
-	expected, joined := mergeFragments(t, fragments...).Data, new(otlp.Merger).JoinFragments(fragments, 2)
+	expected, joined := mergeFragments(t, fragments...).Data, new(stored.Merger).JoinFragments(fragments, 2)
 	require.NotEqual(t, expected, joined)
-	require.Equal(t, expected, readWholeTrace(t, otlp.StoredTrace{Data: joined}))
-	require.Equal(t, expected, readWholeTrace(t, otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+	require.Equal(t, expected, readWholeTrace(t, stored.Trace{Data: joined}))
+	require.Equal(t, expected, readWholeTrace(t, stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 		return joined[offset:min(offset+7, len(joined))], len(joined), nil
 	}}))
 }
 
 func TestTracesWithCopiesOrManyBytesAreNotJoined(t *testing.T) {
-	var merger otlp.Merger
+	var merger stored.Merger
 	small, large := EncodeRequest(EncodeSpan(1, 1)), EncodeRequest(EncodeSpan(1, 2, EncodeField(5, make([]byte, 128<<10))))
 	require.Nil(t, merger.JoinFragments([][]byte{small, large}, 2))
 	require.Nil(t, merger.JoinFragments([][]byte{small, small[1:]}, 1))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/otlp/otlptest"
 )
 
@@ -19,7 +19,7 @@ func TestEveryByteIsRenderedAtEveryOffsetOfAString(t *testing.T) {
 			text := bytes.Repeat([]byte("a"), size)
 			text[variant/256] = byte(variant)
 			data := otlptest.EncodeField(1, otlptest.EncodeField(3, text))
-			actual, err := otlp.Flusher(nil).AppendResourceSpansJSON(nil, data)
+			actual, err := otlpjson.Flusher(nil).AppendResourceSpansJSON(nil, data)
 			require.NoError(t, err)
 			expected, err := json.Marshal(string(text))
 			require.NoError(t, err)
@@ -31,7 +31,7 @@ func TestEveryByteIsRenderedAtEveryOffsetOfAString(t *testing.T) {
 
 func TestMalformedTraceIsNotRendered(t *testing.T) {
 	for _, field := range [][]byte{{0x80}, otlptest.EncodeVarint(7, 1), otlptest.EncodeAttribute(9, "k", []byte{10, 5})} {
-		_, err := otlp.AppendJSON(nil, otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, field)))
+		_, err := otlpjson.AppendJSON(nil, otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, field)))
 		require.ErrorContains(t, err, "malformed")
 	}
 }

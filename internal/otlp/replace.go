@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 // TextReplacer replaces text in a request, and keeps every other byte apart from the enclosing length prefixes.
@@ -55,9 +57,9 @@ func (s *spanSelection) selectSpan() (isSelected bool) {
 
 func (t *TextReplacer) replaceInRequest(request []byte, spans spanSelection) ([]byte, error) {
 	walker := replacementWalker{TextReplacer: t, minNumber: math.Pow10(t.MinSize - 1), request: request, spans: spans}
-	walker.visitMessage(tracesDataMessage, request, 0, 0)
+	walker.visitMessage(wire.TracesDataMessage, request, 0, 0)
 	if walker.isInvalid {
-		return nil, validateMessage(tracesDataMessage, request, 0)
+		return nil, wire.ValidateMessage(wire.TracesDataMessage, request, 0)
 	}
 	if walker.output == nil {
 		return request, nil
@@ -91,78 +93,81 @@ type lazyName struct {
 // getSizeChange returns the growth of the request by the replacements so far.
 func (w *replacementWalker) getSizeChange() int { return len(w.output) - w.copiedEnd }
 
-func (w *replacementWalker) visitMessage(message messageType, data []byte, offset, depth int) {
-	if message.isCollection() {
+func (w *replacementWalker) visitMessage(message wire.MessageType, data []byte, offset, depth int) {
+	if message.IsCollection() {
 		depth++
 	}
-	if depth > MaxNesting {
+	if depth > wire.MaxNesting {
 		w.isInvalid = true
 		return
 	}
-	reader := fieldReader{data: data}
-	for fieldStart := 0; reader.readField(); fieldStart = reader.end {
-		wireType := protowire.Type(reader.tag & 7)
-		switch field := message.findField(reader.tag >> 3); {
+	reader := wire.FieldReader{Data: data}
+	for fieldStart := 0; reader.ReadField(); fieldStart = reader.End {
+		wireType := protowire.Type(reader.Tag & 7)
+		switch field := message.FindField(reader.Tag >> 3); {
 		case field == nil:
 			if wireType == protowire.BytesType || wireType == protowire.StartGroupType {
-				w.visitText("unknown", reader.getValue(), offset+reader.start)
+				w.visitText("unknown", reader.GetValue(), offset+reader.Start)
 			}
-		case wireType != field.kind.getWireType():
+		case wireType != field.Kind.GetWireType():
 			w.isInvalid = true
-		case field.kind == messageKind:
-			w.visitMessageField(field.message, &reader, fieldStart, offset, depth)
-		case field.kind == stringKind || field.kind == bytesKind:
-			w.visitText(field.name, reader.getValue(), offset+reader.start)
-		case field.kind == int64Kind || field.kind == doubleKind:
-			w.visitNumber(field.kind, reader.getValue(), offset+fieldStart, offset+reader.end)
+		case field.Kind == wire.MessageKind:
+			w.visitMessageField(field.Message, &reader, fieldStart, offset, depth)
+		case field.Kind == wire.StringKind || field.Kind == wire.BytesKind:
+			w.visitText(field.Name, reader.GetValue(), offset+reader.Start)
+		case field.Kind == wire.Int64Kind || field.Kind == wire.DoubleKind:
+			w.visitNumber(field.Kind, reader.GetValue(), offset+fieldStart, offset+reader.End)
 		}
 	}
-	w.isInvalid = w.isInvalid || reader.errorCode != 0
+	w.isInvalid = w.isInvalid || reader.ErrorCode != 0
 }
 
 // visitMessageField visits the current field of reader, whose tag is at fieldStart, and corrects its length prefix.
-func (w *replacementWalker) visitMessageField(message messageType, reader *fieldReader, fieldStart, offset, depth int) {
-	value := reader.getValue()
-	if message == keyValueMessage && w.isUnchangedAttribute(value) || message == spanMessage && !w.spans.selectSpan() {
+func (w *replacementWalker) visitMessageField(
+	message wire.MessageType, reader *wire.FieldReader, fieldStart, offset, depth int,
+) {
+	value := reader.GetValue()
+	if message == wire.KeyValueMessage && w.isUnchangedAttribute(value) ||
+		message == wire.SpanMessage && !w.spans.selectSpan() {
 		return
 	}
-	if message == keyValueMessage && w.ExemptKeys[string(findLastValue(value, tagKey))] {
-		w.isInvalid = w.isInvalid || validateMessage(message, value, depth) != nil
+	if message == wire.KeyValueMessage && w.ExemptKeys[string(wire.FindLastValue(value, wire.TagKey))] {
+		w.isInvalid = w.isInvalid || wire.ValidateMessage(message, value, depth) != nil
 		return
 	}
-	if message == resourceSpansMessage {
+	if message == wire.ResourceSpansMessage {
 		w.service = lazyName{message: value}
 	}
-	isOutermostAttribute := message == keyValueMessage && depth == 0
+	isOutermostAttribute := message == wire.KeyValueMessage && depth == 0
 	if isOutermostAttribute {
 		w.attribute = lazyName{message: value}
 	}
 	earlierChange := w.getSizeChange()
-	w.visitMessage(message, value, offset+reader.start, depth)
+	w.visitMessage(message, value, offset+reader.Start, depth)
 	if isOutermostAttribute {
 		w.attribute = lazyName{}
 	}
 	if sizeChange := w.getSizeChange() - earlierChange; sizeChange != 0 {
 		var buffer [2 * binary.MaxVarintLen64]byte
-		header := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], reader.tag), uint64(len(value)+sizeChange))
+		header := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], reader.Tag), uint64(len(value)+sizeChange))
 		// The value moves only if the size of its length prefix changes.
-		w.output = slices.Replace(w.output, offset+fieldStart+earlierChange, offset+reader.start+earlierChange, header...)
+		w.output = slices.Replace(w.output, offset+fieldStart+earlierChange, offset+reader.Start+earlierChange, header...)
 	}
 }
 
 // isUnchangedAttribute is a fast path for a short KeyValue with one scalar. A false result says nothing.
 func (w *replacementWalker) isUnchangedAttribute(attribute []byte) bool {
-	key, value := splitScalarAttribute(attribute)
+	key, value := wire.SplitScalarAttribute(attribute)
 	if value == nil || w.replaceText(key) != nil {
 		return false
 	}
 	switch value[0] {
-	case tagStringValue:
+	case wire.TagStringValue:
 		return w.replaceText(value[2:]) == nil
-	case tagDoubleValue:
-		return w.replaceNumber(doubleKind, value[1:]) == nil
+	case wire.TagDoubleValue:
+		return w.replaceNumber(wire.DoubleKind, value[1:]) == nil
 	}
-	return w.replaceNumber(int64Kind, value[1:]) == nil
+	return w.replaceNumber(wire.Int64Kind, value[1:]) == nil
 }
 
 func (w *replacementWalker) visitText(fieldName string, text []byte, offset int) {
@@ -174,10 +179,10 @@ func (w *replacementWalker) visitText(fieldName string, text []byte, offset int)
 }
 
 // visitNumber visits the field request[start:end] of an AnyValue.
-func (w *replacementWalker) visitNumber(kind fieldKind, value []byte, start, end int) {
+func (w *replacementWalker) visitNumber(kind wire.FieldKind, value []byte, start, end int) {
 	if replacement := w.replaceNumber(kind, value); replacement != nil {
 		w.skipRange(start, end)
-		w.output = appendBytesField(w.output, tagStringValue, replacement)
+		w.output = wire.AppendBytesField(w.output, wire.TagStringValue, replacement)
 		w.reportReplacement("")
 	}
 }
@@ -198,12 +203,12 @@ func (w *replacementWalker) replaceText(text []byte) []byte {
 	return w.Replace(text)
 }
 
-func (w *replacementWalker) replaceNumber(kind fieldKind, value []byte) []byte {
-	number := decodeNumber(kind, value)
-	if kind == int64Kind && math.Abs(float64(int64(number))) >= w.minNumber {
+func (w *replacementWalker) replaceNumber(kind wire.FieldKind, value []byte) []byte {
+	number := wire.DecodeNumber(kind, value)
+	if kind == wire.Int64Kind && math.Abs(float64(int64(number))) >= w.minNumber {
 		return w.Replace(strconv.AppendInt(w.digits[:0], int64(number), 10))
 	}
-	if kind == doubleKind && math.Abs(math.Float64frombits(number)) >= w.minNumber {
+	if kind == wire.DoubleKind && math.Abs(math.Float64frombits(number)) >= w.minNumber {
 		return w.Replace(strconv.AppendFloat(w.digits[:0], math.Float64frombits(number), 'f', -1, 64))
 	}
 	return nil
@@ -218,7 +223,7 @@ func (w *replacementWalker) reportReplacement(fieldName string) {
 		w.OnReplace(service, "("+fieldName+")")
 		return
 	}
-	findKey := func(keyValue []byte) []byte { return findLastValue(keyValue, tagKey) }
+	findKey := func(keyValue []byte) []byte { return wire.FindLastValue(keyValue, wire.TagKey) }
 	w.OnReplace(service, w.resolveName(&w.attribute, findKey))
 }
 
@@ -236,10 +241,10 @@ func (w *replacementWalker) resolveName(name *lazyName, findText func(message []
 
 // findServiceName returns the string value of the first service.name of a ResourceSpans, or nil.
 func findServiceName(resourceSpans []byte) []byte {
-	reader := fieldReader{data: mergeOccurrences(resourceSpans, tagContainerHeader)}
-	for reader.findField(tagResourceAttribute) {
-		if string(findLastValue(reader.getValue(), tagKey)) == "service.name" {
-			return findLastValue(mergeOccurrences(reader.getValue(), tagValue), tagStringValue)
+	reader := wire.FieldReader{Data: wire.MergeOccurrences(resourceSpans, wire.TagContainerHeader)}
+	for reader.FindField(wire.TagResourceAttribute) {
+		if string(wire.FindLastValue(reader.GetValue(), wire.TagKey)) == "service.name" {
+			return wire.FindLastValue(wire.MergeOccurrences(reader.GetValue(), wire.TagValue), wire.TagStringValue)
 		}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package otlp
 
-import "math"
+import (
+	"math"
+
+	"flowdedup/internal/otlp/wire"
+)
 
 // ReplacementDetector tells whether a TextReplacer changes the parts of a valid request. It is not safe for concurrent
 // use.
@@ -18,17 +22,17 @@ func (t *TextReplacer) NewDetector() *ReplacementDetector {
 
 // ChangesSpan takes the fields of a span.
 func (d *ReplacementDetector) ChangesSpan(span []byte) bool {
-	return d.changesMessage(spanMessage, span)
+	return d.changesMessage(wire.SpanMessage, span)
 }
 
 // ChangesResource takes the fields of a ResourceSpans.
 func (d *ReplacementDetector) ChangesResource(fields []byte) bool {
-	return d.changesMessage(resourceSpansMessage, fields)
+	return d.changesMessage(wire.ResourceSpansMessage, fields)
 }
 
 // ChangesScope takes the fields of a ScopeSpans.
 func (d *ReplacementDetector) ChangesScope(fields []byte) bool {
-	return d.changesMessage(scopeSpansMessage, fields)
+	return d.changesMessage(wire.ScopeSpansMessage, fields)
 }
 
 // ChangesSlot takes the arguments of IsValidSlot. It disregards the key of a value slot, which may be exempt.
@@ -41,10 +45,10 @@ func (d *ReplacementDetector) ChangesSlot(literal []byte, fieldTag byte) bool {
 	if offset := findText(value); offset != 0 {
 		return d.walker.replaceText(value[offset:]) != nil
 	}
-	return d.changesMessage(anyValueMessage, value)
+	return d.changesMessage(wire.AnyValueMessage, value)
 }
 
-func (d *ReplacementDetector) changesMessage(message messageType, data []byte) bool {
+func (d *ReplacementDetector) changesMessage(message wire.MessageType, data []byte) bool {
 	d.walker = replacementWalker{TextReplacer: d.walker.TextReplacer, minNumber: d.walker.minNumber, request: data}
 	d.walker.visitMessage(message, data, 0, 0)
 	return d.walker.output != nil || d.walker.isInvalid

@@ -3,6 +3,7 @@ package otlp
 import (
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -11,11 +12,11 @@ import (
 func VisitResources(request []byte, visit func(serviceName, field []byte)) {
 	var state scanState
 	_ = state.setRules(model.EpochRules{}) // Only a name rule can be invalid.
-	reader := fieldReader{data: request}
-	for start := 0; reader.readField(); start = reader.end {
-		if reader.tag == tagResourceSpans {
-			state.setResource(mergeOccurrences(reader.getValue(), tagContainerHeader))
-			visit(state.serviceName, request[start:reader.end])
+	reader := wire.FieldReader{Data: request}
+	for start := 0; reader.ReadField(); start = reader.End {
+		if reader.Tag == wire.TagResourceSpans {
+			state.setResource(wire.MergeOccurrences(reader.GetValue(), wire.TagContainerHeader))
+			visit(state.serviceName, request[start:reader.End])
 		}
 	}
 }
@@ -23,9 +24,9 @@ func VisitResources(request []byte, visit func(serviceName, field []byte)) {
 // HashFirstResource returns a hash of the first Resource of request, which a scan has accepted. That usually identifies
 // the process that has sent it.
 func HashFirstResource(request []byte) uint64 {
-	reader := fieldReader{data: request}
-	if !reader.readField() || reader.tag != tagResourceSpans {
+	reader := wire.FieldReader{Data: request}
+	if !reader.ReadField() || reader.Tag != wire.TagResourceSpans {
 		return 0
 	}
-	return xxh3.Hash(mergeOccurrences(reader.getValue(), tagContainerHeader))
+	return xxh3.Hash(wire.MergeOccurrences(reader.GetValue(), wire.TagContainerHeader))
 }

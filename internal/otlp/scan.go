@@ -13,15 +13,14 @@ import (
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
 // maxRetainedElements bounds the capacity of each buffer of a pooled scanState.
 const maxRetainedElements = 4096
-
-// minFieldOverhead is the size of a short tag and length prefix.
-const minFieldOverhead = 2
 
 // ErrNeedsNormalization is returned by Scan for a legal request in which readers of the log would miss a span: one
 // that starts with a trace_id and overrides it with another, or one in the deprecated field 1000 of ResourceSpans.
@@ -139,7 +138,7 @@ func (s *scanState) scanRequest(
 		s.writer.Reset()
 		s.lookahead.setRequest(request, &s.dictionary.hints)
 	}
-	err := s.scanChildren(tracesDataMessage, request, tagResourceSpans, s.scanResourceSpans)
+	err := s.scanChildren(wire.TracesDataMessage, request, wire.TagResourceSpans, s.scanResourceSpans)
 	batch.EndRun()
 	return err
 }
@@ -168,8 +167,8 @@ func (s *scanState) trimBuffers() {
 }
 
 func (s *scanState) setRules(rules model.EpochRules) error {
-	s.keyFilter, s.maxFieldSize = keyFilter{}, getMaxFieldSize(rules)
-	s.keyFilter.addKey(serviceNameKey)
+	s.keyFilter, s.maxFieldSize = wire.KeyFilter{}, getMaxFieldSize(rules)
+	s.keyFilter.AddKey(serviceNameKey)
 	for index, identity := range [...]*model.IdentityRules{rules.Current, rules.Previous} {
 		if identity == nil {
 			break
@@ -179,7 +178,7 @@ func (s *scanState) setRules(rules model.EpochRules) error {
 			return err
 		}
 		for _, tag := range s.labelers[index].tags {
-			s.keyFilter.addKey(tag.key)
+			s.keyFilter.AddKey(tag.key)
 		}
 	}
 	return s.keep.setRules(&rules)
@@ -187,12 +186,12 @@ func (s *scanState) setRules(rules model.EpochRules) error {
 
 func (s *scanState) scanResourceSpans(data []byte) (err error) {
 	// The resource may follow the spans whose labels depend on it.
-	s.resourceContext, err = s.useContext(resourceSpansMessage, getContainerFields(data, &s.resourceBuffer))
+	s.resourceContext, err = s.useContext(wire.ResourceSpansMessage, wire.GetContainerFields(data, &s.resourceBuffer))
 	if err != nil {
 		return err
 	}
 	s.isResourcePending = true
-	err = s.scanChildren(resourceSpansMessage, data, tagContainerChild, s.scanScopeSpans)
+	err = s.scanChildren(wire.ResourceSpansMessage, data, wire.TagContainerChild, s.scanScopeSpans)
 	if s.isServiceInBatch {
 		s.batch.AddServiceSize(1 + protowire.SizeBytes(len(data)))
 	}
@@ -200,25 +199,26 @@ func (s *scanState) scanResourceSpans(data []byte) (err error) {
 }
 
 func (s *scanState) scanScopeSpans(data []byte) (err error) {
-	if s.scopeContext, err = s.useContext(scopeSpansMessage, getContainerFields(data, &s.scopeBuffer)); err != nil {
+	s.scopeContext, err = s.useContext(wire.ScopeSpansMessage, wire.GetContainerFields(data, &s.scopeBuffer))
+	if err != nil {
 		return err
 	}
 	if s.isScopePending = true; s.dictionary != nil {
-		return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.encodeSpan)
+		return s.scanChildren(wire.ScopeSpansMessage, data, wire.TagContainerChild, s.encodeSpan)
 	}
-	return s.scanChildren(scopeSpansMessage, data, tagContainerChild, s.scanSpan)
+	return s.scanChildren(wire.ScopeSpansMessage, data, wire.TagContainerChild, s.scanSpan)
 }
 
-// parseContext validates a result of getContainerFields, and makes a resource the current one.
-func (s *scanState) parseContext(message messageType, fields []byte) error {
-	header := message.findField(tagContainerHeader >> 3)
-	for reader := (fieldReader{data: fields}); reader.findField(tagContainerHeader); {
-		if err := validateMessage(header.message, reader.getValue(), 0); err != nil {
-			return fmt.Errorf("%s: %w", header.name, err)
+// parseContext validates a result of GetContainerFields, and makes a resource the current one.
+func (s *scanState) parseContext(message wire.MessageType, fields []byte) error {
+	header := message.FindField(wire.TagContainerHeader >> 3)
+	for reader := (wire.FieldReader{Data: fields}); reader.FindField(wire.TagContainerHeader); {
+		if err := wire.ValidateMessage(header.Message, reader.GetValue(), 0); err != nil {
+			return fmt.Errorf("%s: %w", header.Name, err)
 		}
 	}
-	if message == resourceSpansMessage {
-		s.setResource(mergeOccurrences(fields, tagContainerHeader))
+	if message == wire.ResourceSpansMessage {
+		s.setResource(wire.MergeOccurrences(fields, wire.TagContainerHeader))
 		s.keep.setResource(fields)
 	}
 	return nil
@@ -226,53 +226,55 @@ func (s *scanState) parseContext(message messageType, fields []byte) error {
 
 // scanChildren calls scan for the fields of data that have childTag, and validates the other fields, except the
 // header of a container.
-func (s *scanState) scanChildren(message messageType, data []byte, childTag uint64, scan func([]byte) error) error {
-	reader := fieldReader{data: data}
+func (s *scanState) scanChildren(
+	message wire.MessageType, data []byte, childTag uint64, scan func([]byte) error,
+) error {
+	reader := wire.FieldReader{Data: data}
 	contextSize, index := 0, 0
 	for {
-		if message == scopeSpansMessage && s.dictionary != nil {
+		if message == wire.ScopeSpansMessage && s.dictionary != nil {
 			index += s.encodeHintedSpans(&reader)
 		}
-		if !reader.readField() {
+		if !reader.ReadField() {
 			break
 		}
-		if reader.tag != childTag {
-			if reader.tag == tagDeprecatedScopeSpans && message == resourceSpansMessage && !s.isLogged {
+		if reader.Tag != childTag {
+			if reader.Tag == wire.TagDeprecatedScopeSpans && message == wire.ResourceSpansMessage && !s.isLogged {
 				return ErrNeedsNormalization
 			}
 			contextSize += s.measureContextField(message, &reader)
-			if reader.tag == tagContainerHeader {
+			if reader.Tag == wire.TagContainerHeader {
 				continue
 			}
-			if err := reader.validateField(message, 0); err != nil {
+			if err := reader.ValidateField(message, 0); err != nil {
 				return err
 			}
 			continue
 		}
-		if err := scan(reader.getValue()); err != nil {
-			return fmt.Errorf("%s[%d]: %w", message.findField(childTag>>3).name, index, err)
+		if err := scan(reader.GetValue()); err != nil {
+			return fmt.Errorf("%s[%d]: %w", message.FindField(childTag>>3).Name, index, err)
 		}
 		index++
 	}
 	s.hasOmissions = s.hasOmissions || index == 0
 	if index == 0 && s.result.RejectionReason == "" {
-		s.result.RejectionReason = describeIgnoredField(message, data)
+		s.result.RejectionReason = wire.DescribeIgnoredField(message, data)
 	}
 	if contextSize > exemptContextSize && !s.isLogged {
 		if err := s.chargeContext(contextSize, countTraces(message, data)); err != nil {
 			return err
 		}
 	}
-	return reader.getError()
+	return reader.GetError()
 }
 
 // measureContextField takes a field of a container that is no child. An unknown one is omitted, and has no size.
-func (s *scanState) measureContextField(message messageType, reader *fieldReader) int {
-	if message.findField(reader.tag>>3) == nil {
+func (s *scanState) measureContextField(message wire.MessageType, reader *wire.FieldReader) int {
+	if message.FindField(reader.Tag>>3) == nil {
 		s.hasOmissions = true
 		return 0
 	}
-	return len(reader.getValue()) + minFieldOverhead
+	return len(reader.GetValue()) + wire.MinFieldOverhead
 }
 
 // setResource passes the attributes of a valid resource to the labelers.
@@ -282,17 +284,17 @@ func (s *scanState) setResource(resource []byte) {
 	}
 	s.serviceName, s.savedResource, s.isServiceInBatch = append(s.serviceName[:0], UnknownService...), nil, false
 	var serviceTerm uint64
-	for reader := (fieldReader{data: resource}); reader.findField(tagResourceAttribute); {
-		attribute := reader.getValue()
-		reader.end = skipPlainAttributes(resource, reader.end, tagResourceAttribute, &s.keyFilter)
+	for reader := (wire.FieldReader{Data: resource}); reader.FindField(wire.TagResourceAttribute); {
+		attribute := reader.GetValue()
+		reader.End = wire.SkipPlainAttributes(resource, reader.End, wire.TagResourceAttribute, &s.keyFilter)
 		key, scalar := splitAttribute(attribute)
 		isService := serviceTerm == 0 && string(key) == serviceNameKey
-		if !s.keyFilter.mayContain(key) {
+		if !s.keyFilter.MayContain(key) {
 			continue
 		}
 		value := s.getAttributeValue(attribute, scalar)
 		if isService {
-			s.serviceName, serviceTerm = appendValueText(s.serviceName[:0], value), xxh3.HashSeed(value, serviceSeed)
+			s.serviceName, serviceTerm = otlpjson.AppendValueText(s.serviceName[:0], value), xxh3.HashSeed(value, serviceSeed)
 		}
 		for index := range s.labelers {
 			s.labelers[index].addResourceAttribute(key, value)
@@ -331,7 +333,7 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	}
 	if reason := s.getRejection(); reason != "" {
 		if s.result.RejectedSpans++; s.result.RejectedSpans == 1 {
-			s.result.RejectionReason = cmp.Or(findNote(data), reason)
+			s.result.RejectionReason = cmp.Or(wire.FindNote(data), reason)
 		}
 		return false, nil
 	}
@@ -341,7 +343,7 @@ func (s *scanState) summarizeSpan(data []byte) (isAccepted bool, err error) {
 	}
 	s.addServiceToBatch()
 	span := s.batch.AddSpan(&traceID, uint64(GetSpanDuration(s.startTime, s.endTime)))
-	span.ID, span.ParentID = decodeSpanID(s.spanID), decodeSpanID(s.parentID)
+	span.ID, span.ParentID = wire.DecodeSpanID(s.spanID), wire.DecodeSpanID(s.parentID)
 	span.Class, span.TimeDigest = s.getClass(), summary.NewTimeDigest(s.startTime, s.endTime)
 	isIgnorable := canIgnoreSpan(span.ParentID, span.HasError())
 	var isIgnored, wasIgnored bool

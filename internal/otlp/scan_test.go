@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/otlp"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/testkit/loadgen"
 )
@@ -113,7 +114,7 @@ func TestSpanWithInvalidIDIsRejectedAlone(t *testing.T) {
 }
 
 func listMalformedRequests() map[string][]byte {
-	valid, tooDeep := EncodeRequest(EncodeSpan(1, 1)), EncodeNestedValue(otlp.MaxNesting+1)
+	valid, tooDeep := EncodeRequest(EncodeSpan(1, 1)), EncodeNestedValue(wire.MaxNesting+1)
 	overflowingInteger := []byte("\x18\xff\xff\xff\xff\xff\xff\xff\xff\xff\x7f")
 	encode := func(field []byte) []byte { return EncodeRequest(EncodeSpan(1, 1), EncodeSpan(1, 2, field)) }
 	return map[string][]byte{
@@ -145,7 +146,7 @@ func TestOverriddenTraceIDNeedsNormalization(t *testing.T) {
 	request := EncodeRequest(EncodeSpan(1, 1, EncodeField(1, override[:])))
 	_, err := new(otlp.Scanner).Scan(request, newRules(), new(summary.Batch))
 	require.ErrorIs(t, err, otlp.ErrNeedsNormalization)
-	normalized, err := otlp.Normalize(request)
+	normalized, err := wire.Normalize(request)
 	require.NoError(t, err)
 	require.Equal(t, EncodeRequest(EncodeSpan(2, 1)), normalized)
 }

@@ -5,6 +5,7 @@ import (
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -48,7 +49,7 @@ func (s *scanState) summarizeTemplate(definition template.Definition) (result te
 
 // addTemplateSpan adds the summary of a span whose templateSummary is complete.
 func (s *scanState) addTemplateSpan(
-	common *templateSummary, traceID *[traceIDSize]byte, spanID, parentID, startTime, endTime uint64,
+	common *templateSummary, traceID *[wire.TraceIDSize]byte, spanID, parentID, startTime, endTime uint64,
 ) {
 	s.addServiceToBatch()
 	span := s.batch.AddSpan((*model.TraceID)(traceID), uint64(GetSpanDuration(startTime, endTime)))

@@ -10,8 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/stored"
 )
 
 // storeMixedTrace returns a stored trace with several resources and scopes.
@@ -28,9 +29,9 @@ func storeMixedTrace(t *testing.T) []byte {
 func TestPartsOfAStoredTraceAreBoundedAndComplete(t *testing.T) {
 	const maxSize = 300
 	data := storeMixedTrace(t)
-	traces := []otlp.StoredTrace{{Data: data}}
+	traces := []stored.Trace{{Data: data}}
 	for _, readSize := range []int{1, 7, 100, len(data)} {
-		traces = append(traces, otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		traces = append(traces, stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 			return data[offset:min(offset+readSize, len(data))], len(data), nil
 		}})
 	}
@@ -49,7 +50,7 @@ func TestPartsOfAStoredTraceAreBoundedAndComplete(t *testing.T) {
 func TestIncompleteReadOfAStoredTraceFails(t *testing.T) {
 	data := storeMixedTrace(t)
 	for readableSize := range data {
-		trace := otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+		trace := stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 			if offset == readableSize {
 				return nil, 0, io.ErrUnexpectedEOF
 			}
@@ -59,8 +60,8 @@ func TestIncompleteReadOfAStoredTraceFails(t *testing.T) {
 	}
 }
 
-func openStoredTrace(data []byte) otlp.StoredTrace {
-	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+func openStoredTrace(data []byte) stored.Trace {
+	return stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 		return data[offset:min(offset+1<<20, len(data))], len(data), nil
 	}}
 }
@@ -74,12 +75,12 @@ func TestLargeSpanOrContextIsReadAndRenderedWithOneCopy(t *testing.T) {
 		EncodeField(1, EncodeString(3, text), EncodeField(2, spans), EncodeField(2, EncodeSpan(1, 3), EncodeString(3, "v"))),
 	} {
 		data := storeTrace(t, 1, request).Data
-		flush := otlp.Flusher(func(output []byte) []byte { return output[:0] })
+		flush := otlpjson.Flusher(func(output []byte) []byte { return output[:0] })
 		joined := make([]byte, 0, 2*len(data))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		require.NoError(t, openStoredTrace(data).VisitParts(1<<10, func(part []byte) error {
-			return otlp.DivideJSONPart(part, 1<<20, func(line []byte) error {
+			return stored.DivideJSONPart(part, 1<<20, func(line []byte) error {
 				joined = append(joined, line...)
 				_, err := flush.AppendJSON(nil, line)
 				return err
@@ -99,8 +100,8 @@ func TestLineExceedsItsLimitOnlyIfItsOneSpanDoes(t *testing.T) {
 	}
 	resource := EncodeResource("shop", EncodeAttribute(1, "large", EncodeString(1, strings.Repeat("x", maxSize-1000))))
 	data, actualCount := storeTrace(t, 1, EncodeField(1, resource, EncodeField(2, spans...))).Data, 0
-	require.NoError(t, otlp.DivideJSONPart(data, maxSize, func(part []byte) error {
-		line, err := otlp.AppendJSON(nil, part)
+	require.NoError(t, stored.DivideJSONPart(data, maxSize, func(part []byte) error {
+		line, err := otlpjson.AppendJSON(nil, part)
 		require.LessOrEqual(t, len(line), maxSize)
 		actualCount += bytes.Count(line, []byte(`"spanId"`))
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 )
@@ -84,11 +85,11 @@ func (i storingInput) measureExtraction(b *testing.B, maxTraceCount int) {
 }
 
 func (i storingInput) measureMerging(b *testing.B, useTrace func([]byte) error) {
-	var merger otlp.Merger
+	var merger stored.Merger
 	measurePerSpan(b, i.requests, func(index int) error {
 		for _, trace := range i.traces[index] {
 			merger.Reset()
-			otlp.PrefetchFragments(trace.fragments)
+			stored.PrefetchFragments(trace.fragments)
 			if err := useTrace(merger.JoinFragments(trace.fragments, trace.spanCount)); err != nil {
 				return err
 			}

@@ -9,8 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
+	"flowdedup/internal/otlp/wire"
 )
 
 // completeDocument has every field of the trace schema.
@@ -35,7 +36,7 @@ const completeDocument = `{"resourceSpans":[{
 
 func transcodeDocument(t testing.TB, document string) []byte {
 	t.Helper()
-	request, err := otlp.TranscodeJSON(nil, []byte(document))
+	request, err := otlpjson.TranscodeJSON(nil, []byte(document))
 	require.NoError(t, err)
 	return request
 }
@@ -53,7 +54,7 @@ func TestJSONRoundTripKeepsEveryField(t *testing.T) {
 	require.Equal(t, ListSpans(t, expected), ListSpans(t, actual))
 
 	trace := mergeFragments(t, request)
-	rendered, err := otlp.AppendJSON(nil, trace.Data)
+	rendered, err := otlpjson.AppendJSON(nil, trace.Data)
 	require.NoError(t, err)
 	require.JSONEq(t, completeDocument, string(rendered))
 }
@@ -70,7 +71,7 @@ func TestTranscodeAcceptsAlternativeSpellings(t *testing.T) {
 		`"attributes":[{"value":{"bytesValue":"-_8"}}]`:      `"attributes":[{"value":{"bytesValue":"+/8="}}]`,
 	} {
 		require.Equal(t, transcodeDocument(t, wrapSpanMembers(usual)),
-			transcodeDocument(t, otlp.ByteOrderMark+wrapSpanMembers(alternative)+"\r\n"), alternative)
+			transcodeDocument(t, otlpjson.ByteOrderMark+wrapSpanMembers(alternative)+"\r\n"), alternative)
 	}
 	require.Empty(t, transcodeDocument(t, ""))
 }
@@ -86,7 +87,7 @@ func TestInvalidJSONIDRejectsOnlyItsSpan(t *testing.T) {
 }
 
 func listInvalidDocuments() map[string]string {
-	deepValue := strings.Repeat(`{"arrayValue":{"values":[`, otlp.MaxNesting+1)
+	deepValue := strings.Repeat(`{"arrayValue":{"values":[`, wire.MaxNesting+1)
 	return map[string]string{
 		`{"resourceSpans":[`:   "unexpected EOF",
 		`[]`:                   "expected an object",
@@ -100,7 +101,7 @@ func listInvalidDocuments() map[string]string {
 
 func TestTranscodeNamesTheCauseOfAnInvalidDocument(t *testing.T) {
 	for document, expected := range listInvalidDocuments() {
-		_, err := otlp.TranscodeJSON(nil, []byte(document))
+		_, err := otlpjson.TranscodeJSON(nil, []byte(document))
 		require.ErrorContains(t, err, expected, document)
 	}
 }
@@ -112,13 +113,13 @@ func TestEditedDocumentsAreValidatedLikeIndentedOnes(t *testing.T) {
 	for index := range document {
 		for _, replacement := range append(strings.Split("\"\\{}[],: \t01.e-nx\x00\x1f\x7f\xff", ""), "", ",,", "},") {
 			edited := []byte(document[:index] + replacement + document[index+1:])
-			actual, err := otlp.TranscodeJSON(nil, edited)
+			actual, err := otlpjson.TranscodeJSON(nil, edited)
 			var indented bytes.Buffer
 			if json.Indent(&indented, edited, "", " ") != nil {
 				require.Error(t, err, "%q", edited)
 				continue
 			}
-			expected, expectedError := otlp.TranscodeJSON(nil, indented.Bytes())
+			expected, expectedError := otlpjson.TranscodeJSON(nil, indented.Bytes())
 			require.Equal(t, expectedError, err, "%q", edited)
 			require.Equal(t, expected, actual, "%q", edited)
 		}

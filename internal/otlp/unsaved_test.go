@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 )
 
 const validSpanMembers = `"traceId":"5b8efff798038103d269b633813fc60c","spanId":"eee19b7ec3c1b174"`
@@ -26,11 +28,11 @@ func TestDeprecatedScopeSpansAreNormalized(t *testing.T) {
 	request := EncodeField(1, EncodeResource("shop"), EncodeField(1000, first), EncodeField(2, second))
 	_, err := new(otlp.Scanner).Scan(request, newRules(), new(summary.Batch))
 	require.ErrorIs(t, err, otlp.ErrNeedsNormalization)
-	normalized, err := otlp.Normalize(request)
+	normalized, err := wire.Normalize(request)
 	require.NoError(t, err)
 	require.Equal(t, EncodeField(1, EncodeResource("shop"), EncodeField(2, first), EncodeField(2, second)), normalized)
 
-	_, err = otlp.Normalize(EncodeField(1, EncodeField(1000, EncodeField(2, []byte{0x80}))))
+	_, err = wire.Normalize(EncodeField(1, EncodeField(1000, EncodeField(2, []byte{0x80}))))
 	require.ErrorContains(t, err, "malformed protobuf")
 }
 
@@ -158,7 +160,7 @@ func TestMessagesAboutJSONQuoteNoCardNumber(t *testing.T) {
 		require.Contains(t, result.RejectionReason, "<text with ", document)
 		require.NotContains(t, result.RejectionReason, "4111", document)
 	}
-	_, err := otlp.TranscodeJSON(nil, []byte(`{"4111111111111111":[1,}`))
+	_, err := otlpjson.TranscodeJSON(nil, []byte(`{"4111111111111111":[1,}`))
 	require.ErrorContains(t, err, "offset")
 	require.NotContains(t, err.Error(), "4111")
 }

@@ -5,6 +5,7 @@ import (
 
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -41,23 +42,23 @@ func (v *Validator) ValidateTemplate(definition template.Definition) (result Val
 
 // ValidateResource also makes the resource the current one.
 func (v *Validator) ValidateResource(fields []byte) bool {
-	return isPlainContext(fields) && v.state.parseContext(resourceSpansMessage, fields) == nil
+	return isPlainContext(fields) && v.state.parseContext(wire.ResourceSpansMessage, fields) == nil
 }
 
 // ValidateScope takes the fields of a ScopeSpans other than its spans.
 func (v *Validator) ValidateScope(fields []byte) bool {
-	return isPlainContext(fields) && v.state.parseContext(scopeSpansMessage, fields) == nil
+	return isPlainContext(fields) && v.state.parseContext(wire.ScopeSpansMessage, fields) == nil
 }
 
-// isPlainContext reports whether fields are a result of getContainerFields that counts toward no limit.
+// isPlainContext reports whether fields are a result of GetContainerFields that counts toward no limit.
 func isPlainContext(fields []byte) bool {
-	reader := fieldReader{data: fields}
-	for reader.readField() {
-		if reader.tag != tagContainerHeader && reader.tag != tagContainerSchemaURL {
+	reader := wire.FieldReader{Data: fields}
+	for reader.ReadField() {
+		if reader.Tag != wire.TagContainerHeader && reader.Tag != wire.TagContainerSchemaURL {
 			return false
 		}
 	}
-	return reader.errorCode == 0 && len(fields) <= exemptContextSize
+	return reader.ErrorCode == 0 && len(fields) <= exemptContextSize
 }
 
 // SaveResource returns the resource of the last ValidateResource.
@@ -72,7 +73,7 @@ func (t *ValidTemplate) IsComplete() bool { return t.summary.isComplete }
 // AddTemplateSpan summarizes a span of a complete template whose template.Layout accepts values and literals, unless an
 // ID is zero.
 func (v *Validator) AddTemplateSpan(valid *ValidTemplate, values *template.Values, literals []byte) (isValid bool) {
-	if values.SpanID == 0 || *values.TraceID == [traceIDSize]byte{} {
+	if values.SpanID == 0 || *values.TraceID == [wire.TraceIDSize]byte{} {
 		return false
 	}
 	common := v.state.applyLabelSlots(&valid.summary, literals)
@@ -85,7 +86,7 @@ func (v *Validator) AddTemplateSpan(valid *ValidTemplate, values *template.Value
 }
 
 // AddSpan summarizes span, which is valid only if it has traceID.
-func (v *Validator) AddSpan(span []byte, traceID *[traceIDSize]byte) (isValid bool) {
+func (v *Validator) AddSpan(span []byte, traceID *[wire.TraceIDSize]byte) (isValid bool) {
 	isAccepted, _ := v.state.summarizeSpan(span)
 	return isAccepted && bytes.Equal(v.state.traceID, traceID[:])
 }

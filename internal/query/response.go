@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -89,9 +89,9 @@ func (s *ResponseStream) FlushIfFull() error {
 	return s.flush()
 }
 
-// NewFlusher returns the otlp.Flusher for an encoder that appends to the buffer. After a failed write, which it stores
+// NewFlusher returns the flusher for an encoder that appends to the buffer. After a failed write, which it stores
 // in writeError, it discards the output.
-func (s *ResponseStream) NewFlusher(writeError *error) otlp.Flusher {
+func (s *ResponseStream) NewFlusher(writeError *error) otlpjson.Flusher {
 	return func(output []byte) []byte {
 		if *writeError != nil {
 			return output[:0]

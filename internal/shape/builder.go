@@ -31,7 +31,7 @@ type Builder struct {
 // Reset prepares b for another trace.
 func (b *Builder) Reset() { b.spans, b.size, b.trimmed = b.spans[:0], 0, nil }
 
-// AddSpans adds the spans of data, a result of otlp.Merger, under rules.
+// AddSpans adds the spans of data, a result of stored.Merger, under rules.
 func (b *Builder) AddSpans(data []byte, rules *model.IdentityRules) error {
 	b.rules = *rules
 	return b.describer.VisitSpans(data, rules, b.addSpan)

@@ -45,7 +45,7 @@ type countedSpan struct {
 	identity uint64
 }
 
-// AddSpans adds the spans of data, a result of otlp.Merger, under rules.
+// AddSpans adds the spans of data, a result of stored.Merger, under rules.
 func (c *KeyCounter) AddSpans(data []byte, rules *model.IdentityRules) error {
 	c.builder.rules = *rules
 	return c.builder.describer.VisitSpans(data, rules, func(span *otlp.SpanDescription) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 )
 
 const (
@@ -172,7 +173,7 @@ func transcodeDocument(document []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return otlp.TranscodeJSON(nil, document)
+	return otlpjson.TranscodeJSON(nil, document)
 }
 
 // lineCounter is an io.Writer that counts line feeds.

@@ -19,6 +19,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
@@ -59,7 +60,7 @@ func (s *Sender) SendFile(ctx context.Context, file io.Reader) (result Result, e
 	readError := ReadRequests(file, func(request []byte, location string) error {
 		scan, err := scanner.Scan(request, rules, &batch)
 		if errors.Is(err, otlp.ErrNeedsNormalization) {
-			if request, err = otlp.Normalize(request); err == nil {
+			if request, err = wire.Normalize(request); err == nil {
 				scan, err = scanner.Scan(request, rules, &batch)
 			}
 		}

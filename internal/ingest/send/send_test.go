@@ -17,13 +17,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/otlp/otlptest"
 )
 
 func encodeSample(t *testing.T) (request []byte, line, record string) {
 	request = otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1), otlptest.EncodeSpan(1, 2))
-	document, err := otlp.AppendJSON(nil, request)
+	document, err := otlpjson.AppendJSON(nil, request)
 	require.NoError(t, err)
 	return request, string(document), encodeRecord(request)
 }
@@ -49,7 +49,7 @@ func TestEveryFileFormatGivesTheSameRequests(t *testing.T) {
 	for name, file := range map[string]string{
 		"JSON Lines":           line + "\n" + line + "\n",
 		"CRLF and blank lines": "\n\r\n" + line + "\r\n\r\n" + line,
-		"byte order mark":      otlp.ByteOrderMark + line + "\n" + line,
+		"byte order mark":      otlpjson.ByteOrderMark + line + "\n" + line,
 		"indented":             indented.String() + indented.String(),
 		"array":                "[\n" + line + ",\n" + line + "\n]\n",
 		"UTF-16":               utf16,

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"math"
 	"regexp"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 type operator uint8
@@ -128,13 +130,13 @@ func (c *comparison) compareScalar(actual *value) (isSatisfied, isComparable boo
 // compareAttribute takes an AnyValue. Of an array's comparable elements, one must satisfy a positive operator, and all
 // a negative one.
 func (c *comparison) compareAttribute(anyValue []byte) bool {
-	if len(anyValue) >= 2 && anyValue[0] == tagStringValue && int(int8(anyValue[1])) == len(anyValue)-2 {
+	if len(anyValue) >= 2 && anyValue[0] == wire.TagStringValue && int(int8(anyValue[1])) == len(anyValue)-2 {
 		return c.literal.valueType == stringType && c.compareString(anyValue[2:])
 	}
 	scalar, arrayFields := decodeAnyValue(anyValue)
 	isSatisfied, _ := c.compareScalar(&scalar)
-	for arrays := (reader{rest: arrayFields}); arrays.findField(tagArrayValue); {
-		for elements := (reader{rest: arrays.value}); elements.findField(tagArrayElement); {
+	for arrays := (reader{rest: arrayFields}); arrays.findField(wire.TagArrayValue); {
+		for elements := (reader{rest: arrays.value}); elements.findField(wire.TagArrayElement); {
 			element, _ := decodeAnyValue(elements.value)
 			isElementSatisfied, isComparable := c.compareScalar(&element)
 			if isComparable && isElementSatisfied != c.operator.isNegative() {
@@ -152,19 +154,19 @@ func decodeAnyValue(anyValue []byte) (scalar value, arrayFields []byte) {
 	fields := reader{rest: anyValue}
 	for rest := fields.rest; fields.readField(); rest = fields.rest {
 		switch fields.tag {
-		case tagStringValue:
+		case wire.TagStringValue:
 			scalar, arrayFields = newString(fields.value), nil
-		case tagBoolValue:
+		case wire.TagBoolValue:
 			scalar, arrayFields = value{valueType: boolType, integer: int64(min(decodeVarint(fields.value), 1))}, nil
-		case tagIntValue:
+		case wire.TagIntValue:
 			scalar, arrayFields = newInteger(int64(decodeVarint(fields.value))), nil
-		case tagDoubleValue:
+		case wire.TagDoubleValue:
 			scalar, arrayFields = newNumber(math.Float64frombits(binary.LittleEndian.Uint64(fields.value))), nil
-		case tagBytesValue:
+		case wire.TagBytesValue:
 			scalar, arrayFields = newString(base64.StdEncoding.AppendEncode(nil, fields.value)), nil
-		case tagMapValue, tagStringIndexValue:
+		case wire.TagMapValue, wire.TagStringIndexValue:
 			scalar, arrayFields = value{}, nil
-		case tagArrayValue:
+		case wire.TagArrayValue:
 			if arrayFields == nil {
 				scalar, arrayFields = value{}, rest
 			}

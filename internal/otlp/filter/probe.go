@@ -1,6 +1,10 @@
 package filter
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+
+	"flowdedup/internal/otlp/wire"
+)
 
 // probe excludes a filter by one byte of template.Values.Packed. The filter requires an equality with a string that has
 // digits there, as a rule for one customer or payment does, and such an ID is in a large part of all spans.
@@ -28,7 +32,7 @@ func (s *Set) listProbes(variables []variable, possible outcome, constant *outco
 // countReads returns the number of variables that may be the attribute of c.
 func countReads(variables []variable, c *member) (count int) {
 	for _, v := range variables {
-		if v.tag == tagSpanAttribute && v.filters&(1<<c.filter) != 0 && (v.readers == nil || v.readers[0].key == c.key) {
+		if v.tag == wire.TagSpanAttribute && v.filters&(1<<c.filter) != 0 && (v.readers == nil || v.readers[0].key == c.key) {
 			count++
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 // MaxSetSize is the number of bits of a Mask.
@@ -100,10 +102,10 @@ func hashKey(key []byte) byte {
 
 // MatchTraces returns the filters that match a span of a TracesData or an ExportTraceServiceRequest.
 func (s *Set) MatchTraces(data []byte) (matched Mask) {
-	for resources := (reader{rest: data}); resources.findField(tagResourceSpans); {
+	for resources := (reader{rest: data}); resources.findField(wire.TagResourceSpans); {
 		resource := s.EvaluateResource(resources.value)
-		for scopes := (reader{rest: resources.value}); scopes.findField(tagScopeSpans); {
-			for spans := (reader{rest: scopes.value}); matched != s.members && spans.findField(tagSpan); {
+		for scopes := (reader{rest: resources.value}); scopes.findField(wire.TagContainerChild); {
+			for spans := (reader{rest: scopes.value}); matched != s.members && spans.findField(wire.TagContainerChild); {
 				matched |= s.MatchSpan(&resource, spans.value)
 			}
 		}
@@ -114,8 +116,8 @@ func (s *Set) MatchTraces(data []byte) (matched Mask) {
 // EvaluateResource takes a ResourceSpans, with or without its spans. The result does not refer to it.
 func (s *Set) EvaluateResource(resourceSpans []byte) (result Resource) {
 	state := evaluation{set: s, candidates: s.members}
-	for resources := (reader{rest: resourceSpans}); resources.findField(tagResource); {
-		for attributes := (reader{rest: resources.value}); attributes.findField(tagResourceAttribute); {
+	for resources := (reader{rest: resourceSpans}); resources.findField(wire.TagContainerHeader); {
+		for attributes := (reader{rest: resources.value}); attributes.findField(wire.TagResourceAttribute); {
 			state.addAttribute(ResourceAttribute, attributes.value)
 		}
 	}
@@ -161,9 +163,9 @@ func (s *Set) MatchSpan(resource *Resource, span []byte) Mask {
 	var startTime, endTime uint64
 	for fields := (reader{rest: span}); fields.readField(); {
 		switch fields.tag {
-		case tagStartTime:
+		case wire.TagStartTime:
 			startTime = binary.LittleEndian.Uint64(fields.value)
-		case tagEndTime:
+		case wire.TagEndTime:
 			endTime = binary.LittleEndian.Uint64(fields.value)
 		default:
 			state.addSpanField(fields.tag, fields.value)
@@ -177,19 +179,19 @@ func (s *Set) MatchSpan(resource *Resource, span []byte) Mask {
 
 func (e *evaluation) addSpanField(tag uint64, content []byte) {
 	switch tag {
-	case tagSpanAttribute:
+	case wire.TagSpanAttribute:
 		e.addAttribute(SpanAttribute, content)
-	case tagName:
+	case wire.TagSpanName:
 		e.setIntrinsic(Name, newString(content))
-	case tagKind:
+	case wire.TagSpanKind:
 		e.setIntrinsic(Kind, newInteger(int64(int32(decodeVarint(content)))))
-	case tagStatus:
-		for codes := (reader{rest: content}); codes.findField(tagStatusCode); {
+	case wire.TagStatus:
+		for codes := (reader{rest: content}); codes.findField(wire.TagStatusCode); {
 			e.setIntrinsic(Status, newInteger(int64(int32(decodeVarint(codes.value)))))
 		}
-	case tagEvent:
+	case wire.TagEvent:
 		attributes := reader{rest: content}
-		for len(e.set.byField[EventAttribute]) > 0 && attributes.findField(tagEventAttribute) {
+		for len(e.set.byField[EventAttribute]) > 0 && attributes.findField(wire.TagEventAttribute) {
 			e.addAttribute(EventAttribute, attributes.value)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 )
 
 // maxSharedSize bounds the keys of sharedTemplates, in bytes.
@@ -79,7 +80,7 @@ func (p *partReader) readVariable(field *reader, end int) (result variable, hasC
 		switch part := p.parts[0]; {
 		case part.Kind == template.Digits:
 			attribute := reader{rest: field.value}
-			attribute.findField(tagValue)
+			attribute.findField(wire.TagValue)
 			start := end - len(attribute.rest) - len(attribute.value)
 			result.example = attribute.value
 			result.digits = append(result.digits, digitRun{part.Offset - start, part.Argument, p.packedOffset})
@@ -103,7 +104,7 @@ func (s *Set) EvaluateTemplate(definition template.Definition) *Template {
 	for fields := (reader{rest: example}); fields.readField(); {
 		current, hasConstantKey, isVariable := parts.readVariable(&fields, len(example)-len(fields.rest))
 		// A constant intrinsic replaces a variable occurrence before it.
-		isReplacement := fields.tag != tagSpanAttribute && fields.tag != tagEvent &&
+		isReplacement := fields.tag != wire.TagSpanAttribute && fields.tag != wire.TagEvent &&
 			slices.ContainsFunc(result.variables, func(v variable) bool { return v.tag == fields.tag })
 		if !isVariable && !isReplacement {
 			state.addSpanField(fields.tag, fields.value)
@@ -151,13 +152,13 @@ func (s *Set) finishTemplate(result *Template, state *evaluation, possible outco
 // findReaders returns the comparisons whose outcome can depend on a variable field of a span.
 func (s *Set) findReaders(field *reader, hasConstantKey bool) []*member {
 	switch field.tag {
-	case tagName:
+	case wire.TagSpanName:
 		return s.byField[Name]
-	case tagStatus:
+	case wire.TagStatus:
 		return s.byField[Status]
-	case tagEvent:
+	case wire.TagEvent:
 		return s.byField[EventAttribute]
-	case tagSpanAttribute:
+	case wire.TagSpanAttribute:
 		key, _ := splitAttribute(field.value)
 		readers := slices.Concat(s.byField[SpanAttribute], s.byField[UnscopedAttribute])
 		return slices.DeleteFunc(readers, func(c *member) bool { return hasConstantKey && c.key != string(key) })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 )
 
@@ -50,13 +51,13 @@ func (e Equality) GetTerm() (term uint64, hasTerm bool) {
 
 // VisitTerms passes the terms of a TracesData to visit, with repetitions.
 func VisitTerms(data []byte, visit func(term uint64)) {
-	for resourceSpans := (reader{rest: data}); resourceSpans.findField(tagResourceSpans); {
+	for resourceSpans := (reader{rest: data}); resourceSpans.findField(wire.TagResourceSpans); {
 		for fields := (reader{rest: resourceSpans.value}); fields.readField(); {
 			switch fields.tag {
-			case tagResource:
-				visitAttributeList(fields.value, tagResourceAttribute, visit)
-			case tagScopeSpans:
-				for spans := (reader{rest: fields.value}); spans.findField(tagSpan); {
+			case wire.TagContainerHeader:
+				visitAttributeList(fields.value, wire.TagResourceAttribute, visit)
+			case wire.TagContainerChild:
+				for spans := (reader{rest: fields.value}); spans.findField(wire.TagContainerChild); {
 					visitSpanTerms(spans.value, visit)
 				}
 			}
@@ -71,18 +72,18 @@ func visitSpanTerms(span []byte, visit func(term uint64)) {
 	}
 	for fields := (reader{rest: span}); fields.readField(); {
 		switch fields.tag {
-		case tagSpanAttribute:
+		case wire.TagSpanAttribute:
 			visitAttributeTerms(fields.value, visit)
-		case tagName:
+		case wire.TagSpanName:
 			visit(hashIntrinsic(Name, newString(fields.value)))
-		case tagKind:
+		case wire.TagSpanKind:
 			visit(hashCode(Kind, fields.value))
-		case tagStatus:
-			for codes := (reader{rest: fields.value}); codes.findField(tagStatusCode); {
+		case wire.TagStatus:
+			for codes := (reader{rest: fields.value}); codes.findField(wire.TagStatusCode); {
 				visit(hashCode(Status, codes.value))
 			}
-		case tagEvent:
-			visitAttributeList(fields.value, tagEventAttribute, visit)
+		case wire.TagEvent:
+			visitAttributeList(fields.value, wire.TagEventAttribute, visit)
 		}
 	}
 }
@@ -96,7 +97,8 @@ func visitAttributeList(message []byte, tag uint64, visit func(term uint64)) {
 func visitAttributeTerms(attribute []byte, visit func(term uint64)) {
 	key, anyValue := splitAttribute(attribute)
 	keyHash := xxh3.Hash(key)
-	if size := len(anyValue) - 2; size >= 0 && size < 0x80 && anyValue[0] == tagStringValue && int(anyValue[1]) == size {
+	size := len(anyValue) - 2
+	if size >= 0 && size < 0x80 && anyValue[0] == wire.TagStringValue && int(anyValue[1]) == size {
 		visit(hashTerm(keyHash, &value{valueType: stringType, text: anyValue[2:]}))
 		return
 	}
@@ -104,8 +106,8 @@ func visitAttributeTerms(attribute []byte, visit func(term uint64)) {
 	if scalar.valueType != otherType {
 		visit(hashTerm(keyHash, &scalar))
 	}
-	for arrays := (reader{rest: arrayFields}); arrays.findField(tagArrayValue); {
-		for elements := (reader{rest: arrays.value}); elements.findField(tagArrayElement); {
+	for arrays := (reader{rest: arrayFields}); arrays.findField(wire.TagArrayValue); {
+		for elements := (reader{rest: arrays.value}); elements.findField(wire.TagArrayElement); {
 			element, _ := decodeAnyValue(elements.value)
 			visit(hashTerm(keyHash, &element))
 		}

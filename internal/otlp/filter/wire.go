@@ -5,38 +5,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
-)
 
-// Tags (field number<<3 | wire type) of the fields that filters read.
-const (
-	tagResourceSpans     = 1<<3 | 2
-	tagResource          = 1<<3 | 2
-	tagScopeSpans        = 2<<3 | 2
-	tagSpan              = 2<<3 | 2
-	tagResourceAttribute = 1<<3 | 2
-
-	tagName           = 5<<3 | 2
-	tagKind           = 6 << 3
-	tagStartTime      = 7<<3 | 1
-	tagEndTime        = 8<<3 | 1
-	tagSpanAttribute  = 9<<3 | 2
-	tagEvent          = 11<<3 | 2
-	tagStatus         = 15<<3 | 2
-	tagEventAttribute = 3<<3 | 2
-	tagStatusCode     = 3 << 3
-
-	tagKey   = 1<<3 | 2
-	tagValue = 2<<3 | 2
-
-	tagStringValue      = 1<<3 | 2
-	tagBoolValue        = 2 << 3
-	tagIntValue         = 3 << 3
-	tagDoubleValue      = 4<<3 | 1
-	tagArrayValue       = 5<<3 | 2
-	tagMapValue         = 6<<3 | 2
-	tagBytesValue       = 7<<3 | 2
-	tagStringIndexValue = 8 << 3
-	tagArrayElement     = 1<<3 | 2
+	"flowdedup/internal/otlp/wire"
 )
 
 // reader iterates over the fields of a message, up to its end or to a malformed field.
@@ -85,20 +55,20 @@ func decodeVarint(data []byte) uint64 {
 // splitAttribute returns the key and the AnyValue of a KeyValue. It allocates only if the value occurs several times.
 func splitAttribute(attribute []byte) (key, anyValue []byte) {
 	// Encoders write one key and then one value, whose lengths usually have one byte.
-	if len(attribute) >= 2 && attribute[0] == tagKey && attribute[1] < 0x80 {
+	if len(attribute) >= 2 && attribute[0] == wire.TagKey && attribute[1] < 0x80 {
 		end := 2 + int(attribute[1])
 		if size := len(attribute) - end - 2; size >= 0 && size < 0x80 &&
-			attribute[end] == tagValue && int(attribute[end+1]) == size {
+			attribute[end] == wire.TagValue && int(attribute[end+1]) == size {
 			return attribute[2:end], attribute[end+2:]
 		}
 	}
 	for fields := (reader{rest: attribute}); fields.readField(); {
 		switch {
-		case fields.tag == tagKey:
+		case fields.tag == wire.TagKey:
 			key = fields.value
-		case fields.tag == tagValue && anyValue == nil:
+		case fields.tag == wire.TagValue && anyValue == nil:
 			anyValue = slices.Clip(fields.value)
-		case fields.tag == tagValue:
+		case fields.tag == wire.TagValue:
 			anyValue = append(anyValue, fields.value...)
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/template"
+	"flowdedup/internal/otlp/wire"
 )
 
 const (
@@ -64,7 +64,7 @@ func newDigitFilter(definition template.Definition) (filter digitFilter) {
 			packedSize += (part.Argument + 1) / 2
 		}
 	}
-	for start, end := range otlp.IterateFields(example) {
+	for start, end := range wire.IterateFields(example) {
 		if len(bytes.Trim(packedEnds[start:end], "\x00")) > 0 {
 			filter.addField(example[start:end], packedEnds[start:end])
 		}

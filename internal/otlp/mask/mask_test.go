@@ -12,8 +12,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/testkit/loadgen"
 )
 
@@ -129,8 +129,8 @@ func TestMalformedRequestIsAnError(t *testing.T) {
 		_, err := masker.MaskRequest(otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, attribute)))
 		return err
 	}
-	require.NoError(t, maskNested(otlp.MaxNesting))
-	require.ErrorIs(t, maskNested(otlp.MaxNesting+1), otlp.ErrTooDeep)
+	require.NoError(t, maskNested(wire.MaxNesting))
+	require.ErrorIs(t, maskNested(wire.MaxNesting+1), wire.ErrTooDeep)
 }
 
 func TestMaskingManyValuesAllocatesFewCopiesOfTheRequest(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -40,7 +41,7 @@ func (r *reader) setServiceVersions(ctx context.Context, changes *api.Changes) e
 		return err
 	}
 	rules := &model.IdentityRules{TagKeys: []string{"service.version"}}
-	return r.Registry.VisitRepresentatives(ctx, keys, func(index int, _ model.Time, trace otlp.StoredTrace) error {
+	return r.Registry.VisitRepresentatives(ctx, keys, func(index int, _ model.Time, trace stored.Trace) error {
 		var describer otlp.Describer
 		return trace.VisitParts(records.MaxPartSize, func(part []byte) error {
 			r.Gate.YieldToRequests()

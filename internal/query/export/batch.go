@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
@@ -59,7 +60,7 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 	var parts []tracePart
 	settings := w.config.Metadata.GetState().Settings
 	size, isSmall, isComplete := 0, traces[0].isLikelyToHang(), false
-	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored otlp.StoredTrace) error {
+	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored stored.Trace) error {
 		trace, partCount := traces[0], 0
 		traces = traces[1:]
 		var sendError error
@@ -107,7 +108,7 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 
 // visitRequestParts divides trace into parts that fit in a request, also if they repeat a large resource. The last
 // part is sent after it returns, so a large reservation lasts until the batch's account is closed.
-func visitRequestParts(trace otlp.StoredTrace, visit func([]byte) error) error {
+func visitRequestParts(trace stored.Trace, visit func([]byte) error) error {
 	const maxAnnotationSize = 1 << 10
 	if resizeReservation := trace.ResizeReservation; resizeReservation != nil {
 		trace.ResizeReservation = func(oldSize, newSize int) error {
@@ -118,7 +119,7 @@ func visitRequestParts(trace otlp.StoredTrace, visit func([]byte) error) error {
 		}
 	}
 	return trace.VisitParts(maxPartSize, func(part []byte) error {
-		return otlp.DividePart(part, maxRequestSize-maxAnnotationSize, visit)
+		return stored.DividePart(part, maxRequestSize-maxAnnotationSize, visit)
 	})
 }
 
@@ -130,7 +131,7 @@ func annotatePart(part []byte, addition *registry.Addition, settings model.Setti
 	} else if addition.IsKept {
 		role = "kept"
 	}
-	return otlp.SetResourceAttributes(part, append(query.ListRecordTags(addition.Member.Record, settings),
+	return stored.SetResourceAttributes(part, append(query.ListRecordTags(addition.Member.Record, settings),
 		otlp.Tag{Key: roleKey, Value: role}, otlp.Tag{Key: api.WindowStartKey, Value: addition.Member.Trace.Start.String()}))
 }
 

@@ -25,7 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
@@ -44,7 +44,7 @@ type Store interface {
 	GetSummary(ctx context.Context, shard model.Shard, starts model.TimeRange) (*registry.ShardSummary, error)
 	ListAdditions(ctx context.Context, shard model.Shard, from uint64) ([]registry.Addition, error)
 	FindTrace(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
-	VisitTraceData(context.Context, model.Shard, []model.TraceKey, func(otlp.StoredTrace) error) error
+	VisitTraceData(context.Context, model.Shard, []model.TraceKey, func(stored.Trace) error) error
 	RecordExportProgress(ctx context.Context, shard model.Shard, progress registry.ExportProgress) error
 }
 

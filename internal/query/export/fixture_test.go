@@ -25,7 +25,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/readbudget"
@@ -319,11 +319,11 @@ func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) (membersh
 }
 
 func (f *fixture) VisitTraceData(
-	_ context.Context, _ model.Shard, keys []model.TraceKey, visit func(otlp.StoredTrace) error,
+	_ context.Context, _ model.Shard, keys []model.TraceKey, visit func(stored.Trace) error,
 ) error {
 	for _, key := range keys {
 		f.mutex.Lock()
-		trace := otlp.StoredTrace{Data: f.traces[key]}
+		trace := stored.Trace{Data: f.traces[key]}
 		if key == f.unreadableTrace {
 			trace.ResizeReservation = func(int, int) error { return readbudget.ErrExhausted }
 		}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"strings"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/records"
@@ -49,7 +49,7 @@ func (r *reader) streamV3Trace(ctx context.Context, output *query.ResponseStream
 	}
 	output.AppendText(v3Prefix)
 	defer output.AppendText(v3Suffix)
-	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlp.Flusher.AppendResourceSpansJSON)
+	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlpjson.Flusher.AppendResourceSpansJSON)
 }
 
 func (r *reader) streamV3Search(ctx context.Context, output *query.ResponseStream) error {
@@ -77,6 +77,6 @@ func (r *reader) streamV3Search(ctx context.Context, output *query.ResponseStrea
 	output.AppendText(v3Prefix)
 	defer output.AppendText(v3Suffix)
 	return search.visitMatches(ctx, func(trace *records.Trace) error {
-		return viewer.WriteJSON(ctx, &r.Request, output, trace, otlp.Flusher.AppendResourceSpansJSON)
+		return viewer.WriteJSON(ctx, &r.Request, output, trace, otlpjson.Flusher.AppendResourceSpansJSON)
 	})
 }

@@ -27,7 +27,7 @@ type storedProcess struct {
 	addedTags    []otlp.Tag
 }
 
-// iterateProcesses yields the processes of part, which is from otlp.StoredTrace.VisitParts. addedTags replace the
+// iterateProcesses yields the processes of part, which is from stored.Trace.VisitParts. addedTags replace the
 // attributes of their keys.
 func iterateProcesses(part wire.Message, addedTags []otlp.Tag) iter.Seq[*storedProcess] {
 	return func(yield func(*storedProcess) bool) {

@@ -14,14 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/query/viewer"
 )
 
 // convertTrace decodes the output of an Encoder, whose buffer must stay small.
 func convertTrace(t *testing.T, data []byte) (trace Trace) {
-	part, err := otlp.Normalize(data)
+	part, err := wire.Normalize(data)
 	require.NoError(t, err)
 	var document []byte
 	encoder := Encoder{Rewriter: new(viewer.IDRewriter), Flush: func(output []byte) []byte {
@@ -40,7 +40,7 @@ func TestMemoryOfAConversionIsIndependentOfTheFieldCount(t *testing.T) {
 	encodeField := otlptest.EncodeField
 	list := otlptest.EncodeAttribute(9, "list", encodeField(5, bytes.Repeat(encodeField(1), fieldCount)))
 	fields := bytes.Repeat(slices.Concat(encodeField(9), encodeField(11), encodeField(13)), fieldCount)
-	part, err := otlp.Normalize(otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, list, fields)))
+	part, err := wire.Normalize(otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, list, fields)))
 	require.NoError(t, err)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -71,7 +71,7 @@ func TestLargeValuesAreEncodedInChunks(t *testing.T) {
 	}
 	require.True(t, slices.Equal(expected, convertTrace(t, data).Spans[0].Tags))
 
-	part, err := otlp.Normalize(data)
+	part, err := wire.Normalize(data)
 	require.NoError(t, err)
 	for _, tag := range expected {
 		value := tag.Value.(string)

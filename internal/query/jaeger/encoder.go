@@ -7,18 +7,19 @@ import (
 	"strconv"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/query/viewer"
 	"flowdedup/internal/query/wire"
 )
 
 // Encoder streams the JSON of the spans and of the processes of one Trace. Each method takes all parts of an
-// otlp.StoredTrace in order. Its memory is independent of the size of a span, except for the sorting of a map.
+// stored.Trace in order. Its memory is independent of the size of a span, except for the sorting of a map.
 type Encoder struct {
 	Rewriter *viewer.IDRewriter
 	// ProcessTags are added to each process, and replace the attributes of their keys.
 	ProcessTags []otlp.Tag
 	// Flush is not nil.
-	Flush otlp.Flusher
+	Flush otlpjson.Flusher
 
 	output                                    []byte
 	spanCount, spanProcessCount, processCount int

@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
+	otlpwire "flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/viewer"
@@ -47,7 +48,7 @@ func TestPrefilterAcceptsEveryTagThatIsShown(t *testing.T) {
 		scope.Scope().SetVersion("1")
 		data, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 		require.NoError(t, err)
-		part, err := otlp.Normalize(data)
+		part, err := otlpwire.Normalize(data)
 		require.NoError(t, err)
 
 		getText := func(value wire.Value) (text string) {

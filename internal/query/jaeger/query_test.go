@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/wire"
 )
 
 func TestConditionsMatchTheTagsOfAttributesAndOfOtherFields(t *testing.T) {
@@ -16,7 +16,7 @@ func TestConditionsMatchTheTagsOfAttributesAndOfOtherFields(t *testing.T) {
 		editSpan(traces.ResourceSpans().AppendEmpty().ScopeSpans().AppendEmpty().Spans().AppendEmpty())
 		data, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 		require.NoError(t, err)
-		part, err := otlp.Normalize(data)
+		part, err := wire.Normalize(data)
 		require.NoError(t, err)
 		matcher := Matcher{Query: Query{Tags: map[string]string{key: text}}}
 		return len(maps.Collect(matcher.IterateMatches(part)))

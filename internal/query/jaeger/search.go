@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
@@ -140,7 +141,7 @@ func (s *traceSearch) addMatches(ctx context.Context, candidates []model.TraceKe
 		return err
 	}
 	isMatch, oldCount := make([]bool, len(memberships)), len(s.matches)
-	err = search.VisitTraces(ctx, &s.Request, memberships, func(index int, trace otlp.StoredTrace) (err error) {
+	err = search.VisitTraces(ctx, &s.Request, memberships, func(index int, trace stored.Trace) (err error) {
 		isMatch[index], err = s.matchTrace(ctx, memberships[index].Member, trace)
 		return err
 	})
@@ -167,7 +168,7 @@ func (s *traceSearch) matchesRecord(record registry.RecordKey) bool {
 
 // matchTrace reports whether one span of trace, the spans of member, satisfies the whole search. It is safe for
 // concurrent use.
-func (s *traceSearch) matchTrace(ctx context.Context, member registry.Member, trace otlp.StoredTrace) (bool, error) {
+func (s *traceSearch) matchTrace(ctx context.Context, member registry.Member, trace stored.Trace) (bool, error) {
 	tags := query.ListRecordTags(member.Record, s.State.Settings)
 	matcher := &Matcher{Query: s.spans, ProcessTags: tags, Service: s.service}
 	if s.spans.NeedsRewriter() {

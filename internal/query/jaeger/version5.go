@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/records"
@@ -93,7 +93,7 @@ func (s *traceSearch) matchAdditions(
 			traces = append(traces, member.Trace)
 		}
 	}
-	err := s.Registry.VisitTraceData(ctx, shard, traces, func(trace otlp.StoredTrace) error {
+	err := s.Registry.VisitTraceData(ctx, shard, traces, func(trace stored.Trace) error {
 		isMatch, err := s.matchTrace(ctx, candidates[0].Member, trace)
 		if isMatch {
 			matches, isMatched[candidates[0].Member.Trace] = append(matches, candidates[0]), true

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -144,7 +144,7 @@ func (r *Reader) pinLateSpans(ctx context.Context, trace model.TraceKey, arrival
 				"a late span has %d bytes with its resource, but the limit is %d", len(part), registry.MaxLatePartSize)
 		}
 		defer r.RecordProgress()
-		var counter otlp.Merger
+		var counter stored.Merger
 		if _, err := counter.MergeFragments([][]byte{part}); err != nil {
 			return err
 		}
@@ -172,9 +172,9 @@ func (r *Reader) waitUntilStored(ctx context.Context, trace model.TraceKey) (api
 // then the other spans of recovered, which may be the zero value.
 func (r *Reader) writeLateSpans(
 	ctx context.Context, output *query.ResponseStream, id model.TraceID, arrivals model.TimeRange,
-	recovered otlp.StoredTrace,
+	recovered stored.Trace,
 ) error {
-	var merger otlp.Merger
+	var merger stored.Merger
 	writeDistinct := func(part []byte) error {
 		previousCount := merger.SpanCount
 		distinct, err := merger.MergeFragments([][]byte{part})
@@ -185,7 +185,7 @@ func (r *Reader) writeLateSpans(
 		if err != nil || len(distinct) == 0 {
 			return err
 		}
-		return writeResourceSpans(ctx, output, otlp.StoredTrace{Data: distinct})
+		return writeResourceSpans(ctx, output, stored.Trace{Data: distinct})
 	}
 	err := r.Registry.VisitLateParts(ctx, id, func(part registry.LatePart) error {
 		if !part.Arrivals.Overlaps(arrivals) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/store/registry"
@@ -84,7 +84,7 @@ func (w *groupWriter) writeTraces(ctx context.Context) error {
 	w.output.AppendText(`,"traces":{"resourceSpans":[`)
 	defer w.output.AppendText("]}")
 	index, skippedIndexes := -1, w.furtherIndexes
-	return w.Registry.VisitTraces(ctx, w.record, func(trace otlp.StoredTrace) error {
+	return w.Registry.VisitTraces(ctx, w.record, func(trace stored.Trace) error {
 		index++
 		if len(skippedIndexes) > 0 && skippedIndexes[0] == index {
 			skippedIndexes = skippedIndexes[1:]
@@ -108,7 +108,7 @@ func (w *groupWriter) writeFurtherWindows(ctx context.Context, detail registry.D
 		return nil
 	}
 	shard, remaining := w.record.Key.Fingerprint.GetShard(w.State.Settings.ShardCount), w.furtherWindows
-	return w.Registry.VisitTraceData(ctx, shard, w.furtherWindows, func(trace otlp.StoredTrace) error {
+	return w.Registry.VisitTraceData(ctx, shard, w.furtherWindows, func(trace stored.Trace) error {
 		if err := w.beginFurtherWindow(remaining[0]); err != nil {
 			return err
 		}

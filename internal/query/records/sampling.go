@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/store/registry"
@@ -19,7 +20,7 @@ func (r *Reader) readSamplingProbability(ctx context.Context, keys []registry.Re
 		probability, err = otlp.GetSamplingProbability(part)
 		return cmp.Or(err, query.ErrScanDone)
 	}
-	err := r.Registry.VisitRepresentatives(ctx, keys, func(_ int, _ model.Time, trace otlp.StoredTrace) error {
+	err := r.Registry.VisitRepresentatives(ctx, keys, func(_ int, _ model.Time, trace stored.Trace) error {
 		return trace.VisitStoredParts(MaxPartSize, readPart)
 	})
 	if errors.Is(err, query.ErrScanDone) {

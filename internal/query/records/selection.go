@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/shape"
@@ -97,10 +97,10 @@ func (r *Reader) MatchLabels(
 }
 
 // ReadRepresentative returns the representative trace of record.
-func (r *Reader) ReadRepresentative(ctx context.Context, record *registry.Record) (otlp.StoredTrace, error) {
+func (r *Reader) ReadRepresentative(ctx context.Context, record *registry.Record) (stored.Trace, error) {
 	defer r.RecordProgress()
 	if traces := record.Prefetched.Traces; len(traces) > 0 && len(traces[0]) > 0 {
-		return otlp.StoredTrace{Data: traces[0]}, nil
+		return stored.Trace{Data: traces[0]}, nil
 	}
 	return r.Registry.GetTrace(ctx, registry.Member{Record: record.Key, Trace: record.Representative})
 }

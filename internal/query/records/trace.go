@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -106,19 +108,19 @@ func (r *Reader) findMemberStart(ctx context.Context, id model.TraceID) (start m
 }
 
 // writeResourceSpans appends trace to the open array of output.
-func writeResourceSpans(ctx context.Context, output *query.ResponseStream, trace otlp.StoredTrace) error {
+func writeResourceSpans(ctx context.Context, output *query.ResponseStream, trace stored.Trace) error {
 	return trace.VisitStoredParts(MaxPartSize, func(part []byte) error {
 		if err := output.BeginElement(); err != nil {
 			return err
 		}
-		return appendPart(ctx, output, part, otlp.Flusher.AppendResourceSpansJSON)
+		return appendPart(ctx, output, part, otlpjson.Flusher.AppendResourceSpansJSON)
 	})
 }
 
 // appendPart applies render, a JSON encoder of package otlp, to the buffer of output.
 func appendPart(
 	ctx context.Context, output *query.ResponseStream, part []byte,
-	render func(flush otlp.Flusher, output, data []byte) ([]byte, error),
+	render func(flush otlpjson.Flusher, output, data []byte) ([]byte, error),
 ) (err error) {
 	size := min(len(part)+len(part)/8, 2*MaxPartSize)
 	if output.HasClient() {
@@ -128,7 +130,7 @@ func appendPart(
 	}
 	// The JSON of a large span can be seven times as large, and growing a buffer in steps would copy it several times.
 	if len(part) > MaxPartSize {
-		size = otlp.MeasureJSON(part) + query.FlushSize
+		size = otlpjson.MeasureJSON(part) + query.FlushSize
 	}
 	return query.RunConversion(ctx, size-jsonExpansion*len(part), func() (err error) {
 		output.Buffer, err = render(nil, slices.Grow(output.Buffer, size), part)
@@ -137,7 +139,7 @@ func appendPart(
 }
 
 // HasMatchingPart reads trace until matches is true for a part.
-func HasMatchingPart(trace otlp.StoredTrace, matches func(part []byte) (bool, error)) (bool, error) {
+func HasMatchingPart(trace stored.Trace, matches func(part []byte) (bool, error)) (bool, error) {
 	err := trace.VisitParts(MaxPartSize, func(part []byte) error {
 		isMatch, err := matches(part)
 		if isMatch {
@@ -173,7 +175,7 @@ func (r *Reader) streamDump(ctx context.Context, output *query.ResponseStream) e
 		if err != nil || !slices.ContainsFunc(members, isMissing) {
 			return err
 		}
-		return r.Registry.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
+		return r.Registry.VisitTraces(ctx, record, func(trace stored.Trace) error {
 			member := members[0]
 			members = members[1:]
 			if isWritten[member] {
@@ -193,10 +195,10 @@ func (r *Reader) streamDump(ctx context.Context, output *query.ResponseStream) e
 }
 
 func writeDumpLines(
-	ctx context.Context, output *query.ResponseStream, trace otlp.StoredTrace, attributes ...otlp.Tag,
+	ctx context.Context, output *query.ResponseStream, trace stored.Trace, attributes ...otlp.Tag,
 ) error {
 	writeLine := func(part []byte) error {
-		if err := appendPart(ctx, output, part, otlp.Flusher.AppendJSON); err != nil {
+		if err := appendPart(ctx, output, part, otlpjson.Flusher.AppendJSON); err != nil {
 			return err
 		}
 		output.AppendText("\n")
@@ -204,11 +206,11 @@ func writeDumpLines(
 	}
 	return trace.VisitParts(dumpPartSize, func(part []byte) error {
 		if len(attributes) > 0 {
-			part = otlp.SetResourceAttributes(part, attributes)
+			part = stored.SetResourceAttributes(part, attributes)
 		}
 		if len(part) <= dumpPartSize/2 {
 			return writeLine(part)
 		}
-		return otlp.DivideJSONPart(part, maxDumpLineSize, writeLine)
+		return stored.DivideJSONPart(part, maxDumpLineSize, writeLine)
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"slices"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -22,7 +22,7 @@ type Trace struct {
 	Member registry.Member
 	// ReadTo is the time before which the spans of an open trace have arrived.
 	ReadTo model.Time
-	Spans  otlp.StoredTrace
+	Spans  stored.Trace
 }
 
 // ReadTrace returns the earliest window of id that opened in the first of startRanges that has one. If recovers is
@@ -95,9 +95,9 @@ func CompareMemberships(left, right registry.Membership) int {
 }
 
 // openStoredTrace returns the spans of member, and retains the memory for converting them.
-func openStoredTrace(ctx context.Context, r *query.Request, member registry.Member) (otlp.StoredTrace, error) {
+func openStoredTrace(ctx context.Context, r *query.Request, member registry.Member) (stored.Trace, error) {
 	if err := r.RetainMemory(ctx, query.TracePageMemory); err != nil {
-		return otlp.StoredTrace{}, err
+		return stored.Trace{}, err
 	}
 	r.RecordProgress()
 	trace, err := r.Registry.GetTrace(ctx, member)

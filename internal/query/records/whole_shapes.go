@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
@@ -47,7 +48,7 @@ func (r *Reader) VisitRebuiltShapes(
 	}
 	var describer otlp.Describer
 	account := readbudget.GetAccount(ctx)
-	return r.Registry.VisitRepresentatives(ctx, keys, func(index int, start model.Time, trace otlp.StoredTrace) error {
+	return r.Registry.VisitRepresentatives(ctx, keys, func(index int, start model.Time, trace stored.Trace) error {
 		var spans []otlp.SpanDescription
 		var reservedSize int64
 		isPart := false

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"sort"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/store/registry"
@@ -61,7 +61,7 @@ type loader struct {
 	streams query.StreamReader
 	// sizeLimit is the limit of a fetch, and retainedSize the memory for fetching and merging.
 	sizeLimit, retainedSize int
-	merger                  otlp.Merger
+	merger                  stored.Merger
 	// chunks and totalSize are set by the first pass. bufferedSize is the memory of the chunks' data.
 	chunks                  []chunk
 	totalSize, bufferedSize int
@@ -79,18 +79,18 @@ type chunk struct {
 }
 
 // loadSpans returns spans without copies, or an error if any may be missing. It retains the memory for converting them.
-func loadSpans(ctx context.Context, r request, streams query.StreamReader, spans spanSet) (otlp.StoredTrace, error) {
+func loadSpans(ctx context.Context, r request, streams query.StreamReader, spans spanSet) (stored.Trace, error) {
 	l := &loader{request: r, spanSet: spans, streams: streams, isBuffered: true}
 	if err := l.raiseSizeLimit(ctx, min(max(spans.spanCount*expectedSpanSize, minChunkSize), maxChunkSize)); err != nil {
-		return otlp.StoredTrace{}, err
+		return stored.Trace{}, err
 	}
 	if err := l.runFirstPass(ctx); err != nil {
-		return otlp.StoredTrace{}, fmt.Errorf("recover trace %s: %w", spans.id, err)
+		return stored.Trace{}, fmt.Errorf("recover trace %s: %w", spans.id, err)
 	}
-	trace := otlp.StoredTrace{ResizeReservation: registry.NewSpanReservation(ctx)}
+	trace := stored.Trace{ResizeReservation: registry.NewSpanReservation(ctx)}
 	trace.ReadAt = func(offset int) ([]byte, int, error) { return l.fetchAt(ctx, offset) }
 	if l.isBuffered {
-		trace.ReadAt, l.merger = l.readBufferAt, otlp.Merger{}
+		trace.ReadAt, l.merger = l.readBufferAt, stored.Merger{}
 		r.FreeMemory(l.retainedSize)
 	}
 	err := r.RetainMemory(ctx, min(conversionFactor*l.totalSize+query.MinReservationSize, query.TracePageMemory))
@@ -168,7 +168,7 @@ func (l *loader) addChunk(ctx context.Context, positions []model.Position, data 
 	return nil
 }
 
-// readBufferAt is otlp.StoredTrace.ReadAt for a buffered trace.
+// readBufferAt is stored.Trace.ReadAt for a buffered trace.
 func (l *loader) readBufferAt(offset int) (data []byte, totalSize int, _ error) {
 	index := sort.Search(len(l.chunks), func(index int) bool {
 		return l.chunks[index].offset+l.chunks[index].size > offset
@@ -192,10 +192,10 @@ func (l *loader) mergeChunk(
 	return data, fetched, err
 }
 
-// fetchAt is otlp.StoredTrace.ReadAt for a reader that starts at offset zero and skips nothing.
+// fetchAt is stored.Trace.ReadAt for a reader that starts at offset zero and skips nothing.
 func (l *loader) fetchAt(ctx context.Context, offset int) (data []byte, totalSize int, err error) {
 	if offset == 0 {
-		l.merger, l.nextChunk, l.nextOffset = otlp.Merger{}, 0, 0
+		l.merger, l.nextChunk, l.nextOffset = stored.Merger{}, 0, 0
 	}
 	if offset != l.nextOffset {
 		return nil, 0, fmt.Errorf("read of trace %s at offset %d, expected %d", l.id, offset, l.nextOffset)

@@ -10,7 +10,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
@@ -68,7 +68,7 @@ func (r *testRequest) addFragment(number byte, size int) {
 	r.fragments = append(r.fragments, fragment)
 }
 
-func (r *testRequest) loadSpans(spanCount int, countsCopies bool) (otlp.StoredTrace, error) {
+func (r *testRequest) loadSpans(spanCount int, countsCopies bool) (stored.Trace, error) {
 	spans := spanSet{spanCount: spanCount, countsCopies: countsCopies}
 	for index := range r.fragments {
 		spans.positions = append(spans.positions, model.Position{Ordinal: uint32(index)})
@@ -76,7 +76,7 @@ func (r *testRequest) loadSpans(spanCount int, countsCopies bool) (otlp.StoredTr
 	return loadSpans(r.t.Context(), r, r, spans)
 }
 
-func listSpanNumbers(trace otlp.StoredTrace) (numbers []byte, _ error) {
+func listSpanNumbers(trace stored.Trace) (numbers []byte, _ error) {
 	err := trace.VisitParts(256<<10, func(part []byte) error {
 		traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(part)
 		if err != nil {

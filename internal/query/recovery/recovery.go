@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
@@ -34,7 +34,7 @@ type Window struct {
 	Fingerprint model.Fingerprint
 	// ReadTo is zero for a closed window. An open one has the spans that arrived before it.
 	ReadTo model.Time
-	Spans  otlp.StoredTrace
+	Spans  stored.Trace
 }
 
 // locateWindows returns the windows of id that opened in starts: those within the lookback or, if there is none, the
@@ -88,7 +88,7 @@ func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts 
 // includes all late spans of a window that is recoverable, except those of the last maxLag.
 func ReadLateSpans(
 	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange, maxLag time.Duration,
-) (spans otlp.StoredTrace, covered model.TimeRange, err error) {
+) (spans stored.Trace, covered model.TimeRange, err error) {
 	if err := r.State.RequireFormat(model.FormatVersion6, "reading late spans"); err != nil {
 		return spans, covered, query.NewError(http.StatusBadRequest, "%v", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -61,7 +62,7 @@ func FindMemberships(
 // VisitTraces passes the spans of each of memberships to visit, concurrently.
 func VisitTraces(
 	ctx context.Context, r *query.Request, memberships []registry.Membership,
-	visit func(index int, trace otlp.StoredTrace) error,
+	visit func(index int, trace stored.Trace) error,
 ) error {
 	shardCount := r.State.Settings.ShardCount
 	indexes, traces := make([][]int, shardCount), make([][]model.TraceKey, shardCount)
@@ -71,7 +72,7 @@ func VisitTraces(
 	}
 	source := func(ctx context.Context, shard model.Shard, _ func([]struct{}) error) error {
 		remaining := indexes[shard]
-		return r.Registry.VisitTraceData(ctx, shard, traces[shard], func(trace otlp.StoredTrace) error {
+		return r.Registry.VisitTraceData(ctx, shard, traces[shard], func(trace stored.Trace) error {
 			defer r.RecordProgress()
 			index := remaining[0]
 			remaining = remaining[1:]
@@ -90,7 +91,7 @@ func (r *reader) describeTraces(ctx context.Context, traces []model.TraceKey) ([
 		return nil, err
 	}
 	found := make([]api.FoundTrace, len(memberships))
-	return found, VisitTraces(ctx, &r.Request, memberships, func(index int, trace otlp.StoredTrace) error {
+	return found, VisitTraces(ctx, &r.Request, memberships, func(index int, trace stored.Trace) error {
 		key := memberships[index].Member.Trace
 		outline, err := ReadOutline(&r.Request, trace)
 		found[index] = api.FoundTrace{
@@ -117,7 +118,7 @@ func (o *Outline) GetDuration() time.Duration {
 }
 
 // ReadOutline is safe for concurrent use.
-func ReadOutline(r *query.Request, trace otlp.StoredTrace) (outline Outline, _ error) {
+func ReadOutline(r *query.Request, trace stored.Trace) (outline Outline, _ error) {
 	var describer otlp.Describer
 	rules := new(model.IdentityRules)
 	err := trace.VisitParts(records.MaxPartSize, func(part []byte) error {

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/records"
@@ -76,7 +77,7 @@ func (r *reader) findSpanNames(ctx context.Context, selection suggestionQuery) (
 	}
 	var mutex sync.Mutex
 	keys := slices.Collect(maps.Keys(examples))
-	err = r.Registry.VisitRepresentatives(ctx, keys, func(_ int, start model.Time, trace otlp.StoredTrace) error {
+	err = r.Registry.VisitRepresentatives(ctx, keys, func(_ int, start model.Time, trace stored.Trace) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		return r.addSentNames(ctx, selection, trace, r.State.Identity.GetRules(start), names)
@@ -86,7 +87,7 @@ func (r *reader) findSpanNames(ctx context.Context, selection suggestionQuery) (
 
 // addSentNames adds to names the first span name of each operation of trace.
 func (r *reader) addSentNames(
-	ctx context.Context, selection suggestionQuery, trace otlp.StoredTrace, rules *model.IdentityRules,
+	ctx context.Context, selection suggestionQuery, trace stored.Trace, rules *model.IdentityRules,
 	names map[string]bool,
 ) error {
 	isListed := map[uint64]bool{}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
@@ -90,7 +90,7 @@ func (r *reader) collectSuggestions(
 		}
 		return readbudget.GetAccount(ctx).Reserve(ctx, int64(addedSize))
 	}
-	return result, search.VisitTraces(ctx, &r.Request, memberships, func(_ int, trace otlp.StoredTrace) error {
+	return result, search.VisitTraces(ctx, &r.Request, memberships, func(_ int, trace stored.Trace) error {
 		readSize := 0
 		_, err := records.HasMatchingPart(trace, func(part []byte) (isLast bool, _ error) {
 			readSize += len(part)

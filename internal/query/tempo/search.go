@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query"
@@ -100,7 +101,7 @@ func (r *reader) getSearchResponse(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	traces, set := make([]FoundTrace, len(memberships)), filter.NewSet(parsed)
-	err = search.VisitTraces(ctx, &r.Request, memberships, func(index int, spans otlp.StoredTrace) error {
+	err = search.VisitTraces(ctx, &r.Request, memberships, func(index int, spans stored.Trace) error {
 		traces[index].TraceID = memberships[index].Member.Trace.ID.String()
 		summarizer := summarizer{FoundTrace: &traces[index], filter: parsed, set: set, spanLimit: spanLimit}
 		return summarizer.summarizeTrace(ctx, &r.Request, spans)
@@ -135,7 +136,7 @@ type summarizer struct {
 }
 
 // summarizeTrace is safe for concurrent use with other summarizers.
-func (s *summarizer) summarizeTrace(ctx context.Context, r *query.Request, trace otlp.StoredTrace) error {
+func (s *summarizer) summarizeTrace(ctx context.Context, r *query.Request, trace stored.Trace) error {
 	outline, err := search.ReadOutline(r, trace)
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ type storedSpan struct {
 	isMatch       bool
 }
 
-// iterateSpans yields the spans of part, which is from otlp.StoredTrace.VisitParts, with the result of set.
+// iterateSpans yields the spans of part, which is from stored.Trace.VisitParts, with the result of set.
 func iterateSpans(part wire.Message, set *filter.Set) iter.Seq[*storedSpan] {
 	return func(yield func(*storedSpan) bool) {
 		var span storedSpan

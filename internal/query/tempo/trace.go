@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/records"
@@ -46,7 +46,7 @@ func (r *reader) streamV1Trace(ctx context.Context, output *query.ResponseStream
 	}
 	output.AppendText(`{"batches":[`)
 	defer output.AppendText("]}")
-	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlp.Flusher.AppendResourceSpansProtoJSON)
+	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlpjson.Flusher.AppendResourceSpansProtoJSON)
 }
 
 // streamV2Trace writes a TraceByIDResponse.
@@ -64,7 +64,7 @@ func (r *reader) streamV2Trace(ctx context.Context, output *query.ResponseStream
 	}
 	output.AppendText(`"trace":{"resourceSpans":[`)
 	defer output.AppendText("]}}")
-	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlp.Flusher.AppendResourceSpansProtoJSON)
+	return viewer.WriteJSON(ctx, &r.Request, output, trace, otlpjson.Flusher.AppendResourceSpansProtoJSON)
 }
 
 // writeV2Protobuf writes each part as an occurrence of traceField. A decoder merges those, so the size of the trace

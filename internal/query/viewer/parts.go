@@ -9,7 +9,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/records"
 	"flowdedup/internal/query/wire"
@@ -29,7 +30,7 @@ func VisitParts(ctx context.Context, r *query.Request, trace *records.Trace, vis
 		const copyCount = 4
 		r.RecordProgress()
 		return query.RunConversion(ctx, copyCount*len(part), func() error {
-			return visit(otlp.SetResourceAttributes(completer.completePart(part), tags))
+			return visit(stored.SetResourceAttributes(completer.completePart(part), tags))
 		})
 	})
 }
@@ -37,7 +38,7 @@ func VisitParts(ctx context.Context, r *query.Request, trace *records.Trace, vis
 // WriteJSON appends the ResourceSpans of VisitParts to the open array of output. render is an encoder of package otlp.
 func WriteJSON(
 	ctx context.Context, r *query.Request, output *query.ResponseStream, trace *records.Trace,
-	render func(flush otlp.Flusher, output, data []byte) ([]byte, error),
+	render func(flush otlpjson.Flusher, output, data []byte) ([]byte, error),
 ) error {
 	return VisitParts(ctx, r, trace, func(part []byte) error {
 		err := output.BeginElement()

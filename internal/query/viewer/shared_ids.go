@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 )
@@ -35,7 +36,7 @@ const (
 
 // NewIDRewriter reads trace in parts of maxPartSize bytes, and reads it again if spans share an ID. After each part
 // it calls retainMemory with the size of what it has kept.
-func NewIDRewriter(trace otlp.StoredTrace, maxPartSize int, retainMemory func(size int) error) (*IDRewriter, error) {
+func NewIDRewriter(trace stored.Trace, maxPartSize int, retainMemory func(size int) error) (*IDRewriter, error) {
 	var describer otlp.Describer
 	rules := new(model.IdentityRules)
 	visitSpans := func(visit func(*otlp.SpanDescription) (keptSize int)) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
@@ -51,7 +52,7 @@ func ListResourceTags(trace *records.Trace, settings model.Settings) (tags []otl
 
 // RetainIDRewriter is NewIDRewriter in the memory of r. The caller must call freeMemory, also after an error.
 func RetainIDRewriter(
-	ctx context.Context, r *query.Request, trace otlp.StoredTrace,
+	ctx context.Context, r *query.Request, trace stored.Trace,
 ) (rewriter *IDRewriter, freeMemory func(), err error) {
 	retainedSize := 0
 	rewriter, err = NewIDRewriter(trace, records.MaxPartSize, func(size int) error {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/otlpjson"
 )
 
 // Value is the member of an AnyValue.
@@ -58,7 +59,7 @@ func (v Value) GetDouble() float64 { return math.Float64frombits(v.Integer) }
 
 // VisitText passes v to visit as text, in chunks of whole characters. Arrays and maps become JSON.
 func (v Value) VisitText(visit func(chunk []byte)) {
-	flush := otlp.Flusher(func(output []byte) []byte {
+	flush := otlpjson.Flusher(func(output []byte) []byte {
 		visit(output)
 		return output[:0]
 	})
@@ -96,7 +97,7 @@ func (v Value) MatchesText(text string) bool {
 }
 
 // AppendJSON appends what json.Marshal returns for the Go value of v. flush is not nil.
-func (v Value) AppendJSON(output []byte, flush otlp.Flusher) []byte {
+func (v Value) AppendJSON(output []byte, flush otlpjson.Flusher) []byte {
 	output = flush.FlushIfLarge(output)
 	switch v.Number {
 	case BoolField:
@@ -119,7 +120,7 @@ func (v Value) AppendJSON(output []byte, flush otlp.Flusher) []byte {
 		return appendMap(output, v.Data, flush)
 	}
 	output = append(output, '"')
-	for chunk := range otlp.IterateTextChunks(v.Data) {
+	for chunk := range otlpjson.IterateTextChunks(v.Data) {
 		encoded, _ := json.Marshal(string(chunk)) // Every string has an encoding.
 		output = append(flush.FlushIfLarge(output), encoded[1:len(encoded)-1]...)
 	}
@@ -127,7 +128,7 @@ func (v Value) AppendJSON(output []byte, flush otlp.Flusher) []byte {
 }
 
 // appendMap appends a KeyValueList as a JSON object with sorted keys. The last entry of each key counts.
-func appendMap(output []byte, list Message, flush otlp.Flusher) []byte {
+func appendMap(output []byte, list Message, flush otlpjson.Flusher) []byte {
 	// Sorting millions of entries takes seconds, in which flush must record the read's progress.
 	const comparisonsPerFlush = 1 << 12
 	entryCount, comparisonCount := 0, 0

@@ -9,6 +9,7 @@ import (
 
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -49,7 +50,7 @@ func listExemplars(snapshot *registry.Snapshot, query Query) (exemplars []Exempl
 	slices.Reverse(traces)
 	var describer otlp.Describer
 	var spans []otlp.SpanDescription
-	snapshot.VisitTraces(traces, func(index int, trace otlp.StoredTrace) error {
+	snapshot.VisitTraces(traces, func(index int, trace stored.Trace) error {
 		if trace.ReadAt != nil || len(exemplars) >= maxSpanCount {
 			return nil // A trace that is read in parts is too large for a scrape.
 		}

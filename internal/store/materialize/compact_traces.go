@@ -5,6 +5,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/compact"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 )
@@ -40,7 +41,7 @@ func (c *compactTrace) decodeFragments(id model.TraceID, fetched stream.FetchedT
 // canStoreUnchanged reports whether the fragments are all compact, have no copy of a span, and are few enough bytes for
 // a reader to normalize.
 func (c *compactTrace) canStoreUnchanged(source window) bool {
-	return len(c.fragments) == len(source.Positions) && c.spanCount == source.SpanCount && c.size <= otlp.MaxJoinedSize
+	return len(c.fragments) == len(source.Positions) && c.spanCount == source.SpanCount && c.size <= stored.MaxJoinedSize
 }
 
 // expandTrace returns the TracesData of the compact fragments, which is valid until the next decodeFragments.

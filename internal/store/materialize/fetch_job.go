@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
@@ -84,7 +84,7 @@ func (j *fetchJob) consumeResult(result *fetchResult) error {
 	for index, entry := range result.entries {
 		err := result.err
 		if err == nil {
-			otlp.PrefetchFragments(result.traces[result.entries[min(index+1, len(result.entries)-1)].traceIndex].Fragments)
+			stored.PrefetchFragments(result.traces[result.entries[min(index+1, len(result.entries)-1)].traceIndex].Fragments)
 			err = j.storeTrace(entry.windowIndex, result.traces[entry.traceIndex])
 		}
 		if errors.Is(err, stream.ErrTooLarge) {

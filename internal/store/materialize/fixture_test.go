@@ -11,7 +11,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
@@ -170,10 +170,10 @@ func (f *fixture) readGroups() map[model.TraceKey]registrytest.Group {
 		require.Len(f.t, makeSet(group.Members), group.MemberCount)
 		expectedLinks := map[model.TraceID]bool{}
 		for index, member := range group.Members {
-			expected, err := new(otlp.Merger).MergeFragments([][]byte{inputs[member].encodeSpans()})
+			expected, err := new(stored.Merger).MergeFragments([][]byte{inputs[member].encodeSpans()})
 			require.NoError(f.t, err)
 			var actual []byte
-			require.NoError(f.t, otlp.StoredTrace{Data: group.Traces[index]}.VisitParts(
+			require.NoError(f.t, stored.Trace{Data: group.Traces[index]}.VisitParts(
 				math.MaxInt, registrytest.CollectPages(&actual)))
 			require.Equal(f.t, expected, actual)
 			for _, target := range inputs[member].links {

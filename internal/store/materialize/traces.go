@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
@@ -34,7 +34,7 @@ type storedTrace struct {
 type traceMerger struct {
 	*Service
 	source window
-	spans  otlp.Merger
+	spans  stored.Merger
 	isLost bool
 	// canJoin is true if each trace has one chunk.
 	canJoin bool

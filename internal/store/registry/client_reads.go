@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 )
@@ -172,7 +172,7 @@ func (c *Client) GetRecords(ctx context.Context, keys []RecordKey, detail Detail
 // VisitRepresentatives calls visit with the index, the window start and the representative of each of keys,
 // concurrently for different shards. It reads neither counts nor shapes, and fails if a record is not stored.
 func (c *Client) VisitRepresentatives(
-	ctx context.Context, keys []RecordKey, visit func(index int, start model.Time, trace otlp.StoredTrace) error,
+	ctx context.Context, keys []RecordKey, visit func(index int, start model.Time, trace stored.Trace) error,
 ) error {
 	indexesByShard := c.groupByShard(keys)
 	return c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
@@ -228,9 +228,9 @@ func (c *Client) RunOnShards(ctx context.Context, run func(context.Context, mode
 	return group.Wait()
 }
 
-// GetTrace returns the spans of member. Like every otlp.StoredTrace from c, they are readable until ctx ends.
-func (c *Client) GetTrace(ctx context.Context, member Member) (trace otlp.StoredTrace, err error) {
-	setResult := func(found otlp.StoredTrace) error {
+// GetTrace returns the spans of member. Like every stored.Trace from c, they are readable until ctx ends.
+func (c *Client) GetTrace(ctx context.Context, member Member) (trace stored.Trace, err error) {
+	setResult := func(found stored.Trace) error {
 		trace = found
 		return nil
 	}
@@ -240,9 +240,9 @@ func (c *Client) GetTrace(ctx context.Context, member Member) (trace otlp.Stored
 
 // VisitTraceData passes each of the traces, which shard stores, to visit.
 func (c *Client) VisitTraceData(
-	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(otlp.StoredTrace) error,
+	ctx context.Context, shard model.Shard, traces []model.TraceKey, visit func(stored.Trace) error,
 ) error {
-	visitPage := newTraceVisitor(visit, func(index int, data []byte) otlp.StoredTrace {
+	visitPage := newTraceVisitor(visit, func(index int, data []byte) stored.Trace {
 		return c.openTrace(ctx, shard, traces[index], data)
 	})
 	return visitList(nil, len(traces), visitPage, func(offset int, _ []byte) ([][]byte, error) {
@@ -301,12 +301,12 @@ func (c *Client) VisitUnresolvedLinks(ctx context.Context, record *Record, visit
 }
 
 // VisitTraces passes the spans of each member to visit, in the order of VisitMembers.
-func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(otlp.StoredTrace) error) error {
+func (c *Client) VisitTraces(ctx context.Context, record *Record, visit func(stored.Trace) error) error {
 	readPage := func(offset int, _ []byte) ([][]byte, error) {
 		members := memberRange{Record: record.Key, From: offset, To: min(offset+maxKeysPerCall, record.MemberCount)}
 		return callShard(ctx, c, listTracesMethod, c.getShard(record.Key), members)
 	}
-	visitPage := newTraceVisitor(visit, func(index int, data []byte) otlp.StoredTrace {
+	visitPage := newTraceVisitor(visit, func(index int, data []byte) stored.Trace {
 		return c.openMember(ctx, record.Key, index, data)
 	})
 	return visitList(record.Prefetched.Traces, record.MemberCount, visitPage, readPage)

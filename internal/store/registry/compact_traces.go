@@ -5,6 +5,7 @@ import (
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/compact"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 )
 
@@ -15,7 +16,7 @@ import (
 func (id packID) getEntryPack() packID { return packID{time: id.time, number: id.number + 1} }
 
 // PutCompactTrace is PutTrace for the trace that consists of fragments, whose sizes must add up to at most
-// otlp.MaxJoinedSize. It requires model.FormatVersion6.
+// stored.MaxJoinedSize. It requires model.FormatVersion6.
 func (w *Writer) PutCompactTrace(linkTargets []model.TraceID, id model.TraceID, fragments []compact.Fragment) Location {
 	location, encoded := w.traces.writeContent(linkTargets, nil), []byte(key(w.encodedTrace[:0]).addID(id))
 	for index := range fragments {
@@ -51,7 +52,7 @@ func (r *packRead) addEntries(location Location, encoded *decoder) (id model.Tra
 			entry := entryLocation{location.pack.getEntryPack(), int(encoded.readVarint()), int(encoded.readVarint())}
 			content, isKnown := r.entries[entry]
 			if !isKnown {
-				content = make([]byte, min(entry.size, 2*otlp.MaxJoinedSize))
+				content = make([]byte, min(entry.size, 2*stored.MaxJoinedSize))
 				r.entries[entry] = content
 				r.addRange(entry.pack, entry.offset, content)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/subset"
@@ -43,8 +44,8 @@ func (s *Snapshot) visitRepresentative(header *Header, visit func(part []byte) e
 }
 
 // openTrace returns a trace that reads location in parts.
-func (s *Snapshot) openTrace(location Location) otlp.StoredTrace {
-	return otlp.StoredTrace{ReadAt: func(offset int) ([]byte, int, error) {
+func (s *Snapshot) openTrace(location Location) stored.Trace {
+	return stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 		data, totalSize := s.readPart(location, offset)
 		return data, totalSize, s.err
 	}}

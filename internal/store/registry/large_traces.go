@@ -7,7 +7,7 @@ import (
 	"errors"
 	"sync"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/readbudget"
 )
@@ -63,7 +63,7 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index
 // in the whole list and the inline part.
-func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) otlp.StoredTrace) func([][]byte) error {
+func newTraceVisitor(visit func(stored.Trace) error, open func(int, []byte) stored.Trace) func([][]byte) error {
 	index := 0
 	return func(page [][]byte) error {
 		for _, data := range page {
@@ -76,7 +76,7 @@ func newTraceVisitor(visit func(otlp.StoredTrace) error, open func(int, []byte) 
 	}
 }
 
-// NewSpanReservation returns an otlp.StoredTrace.ResizeReservation for the account of ctx.
+// NewSpanReservation returns an stored.Trace.ResizeReservation for the account of ctx.
 func NewSpanReservation(ctx context.Context) func(oldSize, newSize int) error {
 	// A part is in the buffer of VisitParts, and in one copy of the visitor's. Only a small one has further forms.
 	const maxFurtherSize = 32 << 20
@@ -104,19 +104,19 @@ func NewSpanReservation(ctx context.Context) func(oldSize, newSize int) error {
 }
 
 // openMember is openTrace for the member of record at index.
-func (c *Client) openMember(ctx context.Context, record RecordKey, index int, inlinePart []byte) otlp.StoredTrace {
+func (c *Client) openMember(ctx context.Context, record RecordKey, index int, inlinePart []byte) stored.Trace {
 	if len(inlinePart) > 0 {
-		return otlp.StoredTrace{Data: inlinePart}
+		return stored.Trace{Data: inlinePart}
 	}
-	openOnce := sync.OnceValues(func() (otlp.StoredTrace, error) {
+	openOnce := sync.OnceValues(func() (stored.Trace, error) {
 		selection := memberRange{Record: record, From: index, To: index + 1}
 		members, err := callShard(ctx, c, listMembersMethod, c.getShard(record), selection)
 		if len(members) == 0 {
-			return otlp.StoredTrace{}, cmp.Or(err, ErrExpired)
+			return stored.Trace{}, cmp.Or(err, ErrExpired)
 		}
 		return c.openTrace(ctx, c.getShard(record), members[0], nil), nil
 	})
-	return otlp.StoredTrace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
+	return stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
 		trace, err := openOnce()
 		if err != nil {
 			return nil, 0, err
@@ -128,12 +128,12 @@ func (c *Client) openMember(ctx context.Context, record RecordKey, index int, in
 // openTrace returns a trace that is read on demand, under ctx, if inlinePart is empty.
 func (c *Client) openTrace(
 	ctx context.Context, shard model.Shard, trace model.TraceKey, inlinePart []byte,
-) otlp.StoredTrace {
+) stored.Trace {
 	if len(inlinePart) > 0 {
-		return otlp.StoredTrace{Data: inlinePart}
+		return stored.Trace{Data: inlinePart}
 	}
 	var previousCopy []byte
-	return otlp.StoredTrace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
+	return stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
 		if part == nil {
 			return nil, 0, cmp.Or(err, ErrExpired)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/store/registry"
 )
 
@@ -28,7 +28,7 @@ func encodeTrace(t *testing.T, number int, contexts ...[]byte) []byte {
 	}
 	data, err := new(ptrace.ProtoMarshaler).MarshalTraces(traces)
 	require.NoError(t, err)
-	data, err = new(otlp.Merger).MergeFragments([][]byte{data})
+	data, err = new(stored.Merger).MergeFragments([][]byte{data})
 	require.NoError(t, err)
 	return data
 }

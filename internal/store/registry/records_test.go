@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/consensus"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
@@ -38,7 +38,7 @@ func TestRacingWritersCannotChangeARecord(t *testing.T) {
 		require.Zero(t, bytes.Compare(expected, groups[0].Traces[0]))
 		var representative []byte
 		require.NoError(t, f.Client.VisitRepresentatives(t.Context(), []registry.RecordKey{member.Record},
-			func(_ int, _ model.Time, trace otlp.StoredTrace) error {
+			func(_ int, _ model.Time, trace stored.Trace) error {
 				representative = f.ReadTrace(trace)
 				return nil
 			}))
@@ -179,7 +179,7 @@ func TestRepresentativesAreReadAcrossBlocksAndPages(t *testing.T) {
 		require.NoError(t, writer.Commit(t.Context(), registry.Outcome{Finished: ids}))
 
 		actual := make([][]byte, flowCount)
-		saveResult := func(index int, start model.Time, trace otlp.StoredTrace) error {
+		saveResult := func(index int, start model.Time, trace stored.Trace) error {
 			require.Equal(t, origin, start)
 			actual[index] = trace.Data
 			return nil
@@ -206,8 +206,8 @@ func TestReadInPartsNeverMixesCopiesOfATrace(t *testing.T) {
 		}
 		storeCopy(1, origin)
 		record := f.getRecord(makeMember(1, origin).Record)
-		var opened otlp.StoredTrace
-		require.NoError(t, f.Client.VisitTraces(t.Context(), record, func(stored otlp.StoredTrace) error {
+		var opened stored.Trace
+		require.NoError(t, f.Client.VisitTraces(t.Context(), record, func(stored stored.Trace) error {
 			opened = stored
 			return nil
 		}))

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
@@ -127,7 +128,7 @@ func (s *Snapshot) ListAddedTraces(first, end uint64) []model.TraceKey {
 }
 
 // VisitTraces passes those of traces that a retained group has to visit, in order. A trace is valid during the call.
-func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, trace otlp.StoredTrace) error) {
+func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, trace stored.Trace) error) {
 	var indexes []int
 	var locations []Location
 	for index, placements := range s.LookupWindows(traces) {
@@ -142,13 +143,13 @@ func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, tr
 		for size := 0; len(parts) < len(locations) && size < maxPageSize; size += locations[len(parts)-1].estimateReadSize() {
 			parts = append(parts, locations[len(parts)].getInlinePart())
 		}
-		for position, stored := range s.readStoredData(parts, 0, math.MaxInt) {
-			trace := otlp.StoredTrace{Data: stored.data}
+		for position, entry := range s.readStoredData(parts, 0, math.MaxInt) {
+			trace := stored.Trace{Data: entry.data}
 			switch {
-			case stored.fragments != nil:
-				expanded = s.expandTrace(&expander, expanded, &stored)
+			case entry.fragments != nil:
+				expanded = s.expandTrace(&expander, expanded, &entry)
 				trace.Data = expanded
-			case len(stored.data) == 0:
+			case len(entry.data) == 0:
 				trace = s.openTrace(locations[position])
 			default:
 				s.recordError(s.reader.BeginStep())

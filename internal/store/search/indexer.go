@@ -5,8 +5,8 @@ import (
 	"math"
 
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -67,7 +67,7 @@ func indexSegment(ctx context.Context, shard *registry.Shard, first uint64) erro
 func addTerms(builder *pageBuilder, snapshot *registry.Snapshot, first uint64) model.TimeRange {
 	traces := snapshot.ListAddedTraces(first, first+segmentLength)
 	starts := model.TimeRange{From: math.MaxInt64}
-	snapshot.VisitTraces(traces, func(index int, trace otlp.StoredTrace) error {
+	snapshot.VisitTraces(traces, func(index int, trace stored.Trace) error {
 		starts.From, starts.To = min(starts.From, traces[index].Start), max(starts.To, traces[index].Start+1)
 		addTerm := func(term uint64) { builder.addTerm(term, index/groupLength) }
 		return trace.VisitStoredParts(maxPartSize, func(part []byte) error {

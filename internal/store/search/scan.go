@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -129,7 +129,7 @@ func (s *scan) scanTraces(traces []model.TraceKey, groups uint64) {
 	for len(candidates) > 0 && s.Includes(candidates[0]) {
 		batch := candidates[:min(len(candidates), s.batchSize)]
 		candidates, s.batchSize = candidates[len(batch):], min(2*s.batchSize, segmentLength)
-		s.VisitTraces(batch, func(index int, trace otlp.StoredTrace) error {
+		s.VisitTraces(batch, func(index int, trace stored.Trace) error {
 			err := trace.VisitStoredParts(maxPartSize, s.matchPart)
 			if errors.Is(err, errMatched) {
 				s.matches, err = s.AddMatch(s.matches, batch[index]), nil

@@ -12,7 +12,7 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/consensus/consensustest"
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/readbudget"
@@ -142,7 +142,7 @@ func (c *Cluster) ReadGroup(record *registry.Record) Group {
 	ctx, group := c.t.Context(), Group{Record: record}
 	require.NoError(c.t, c.Client.VisitMembers(ctx, record, CollectPages(&group.Members)))
 	require.NoError(c.t, c.Client.VisitUnresolvedLinks(ctx, record, CollectPages(&group.UnresolvedLinks)))
-	require.NoError(c.t, c.Client.VisitTraces(ctx, record, func(trace otlp.StoredTrace) error {
+	require.NoError(c.t, c.Client.VisitTraces(ctx, record, func(trace stored.Trace) error {
 		group.Traces = append(group.Traces, c.ReadTrace(trace))
 		return nil
 	}))
@@ -150,7 +150,7 @@ func (c *Cluster) ReadGroup(record *registry.Record) Group {
 }
 
 // ReadTrace returns all bytes of trace.
-func (c *Cluster) ReadTrace(trace otlp.StoredTrace) []byte {
+func (c *Cluster) ReadTrace(trace stored.Trace) []byte {
 	data := trace.Data
 	for isComplete := trace.ReadAt == nil; !isComplete; {
 		part, totalSize, err := trace.ReadAt(len(data))

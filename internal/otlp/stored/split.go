@@ -1,18 +1,17 @@
-package otlp
+package stored
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/otlp/wire"
 )
 
-var errMalformedTrace = errors.New("malformed stored trace")
-
-// StoredTrace is a TracesData from a Merger, which need not fit in memory.
-type StoredTrace struct {
+// Trace is a TracesData from a Merger, which need not fit in memory.
+type Trace struct {
 	// Data is the whole trace, unless ReadAt is set. Only VisitParts returns the normal form.
 	Data []byte
 	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace.
@@ -28,7 +27,7 @@ var normalizers = sync.Pool{New: func() any { return new(Merger) }}
 // VisitParts divides the trace into TracesData messages in normal form, of at most maxSize bytes, and passes them to
 // visit. A part is valid during the call. It is larger only if its one span, or the resource and scope of its spans,
 // leave no choice. Above maxCompactedSize, the length prefixes of its containers are not minimal.
-func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) error {
+func (t Trace) VisitParts(maxSize int, visit func(part []byte) error) error {
 	input := t.openInput()
 	defer input.releaseReservation()
 	err := input.fillBuffer(1)
@@ -44,13 +43,13 @@ func (t StoredTrace) VisitParts(maxSize int, visit func(part []byte) error) erro
 }
 
 // VisitStoredParts is VisitParts without normalization, for a visitor that accepts any encoding, as AppendJSON does.
-func (t StoredTrace) VisitStoredParts(maxSize int, visit func(part []byte) error) error {
+func (t Trace) VisitStoredParts(maxSize int, visit func(part []byte) error) error {
 	input := t.openInput()
 	defer input.releaseReservation()
 	return input.visitParts(maxSize, visit)
 }
 
-func (t StoredTrace) openInput() *traceInput {
+func (t Trace) openInput() *traceInput {
 	return &traceInput{trace: t, unread: t.Data, totalSize: max(len(t.Data), 1)}
 }
 
@@ -70,7 +69,7 @@ func (i *traceInput) visitParts(maxSize int, visit func(part []byte) error) erro
 	if len(i.unread) == i.totalSize && i.totalSize <= maxSize {
 		return visit(i.unread)
 	}
-	// A container can be as large as the trace, so none is held whole. This relies on traceBuilder, which writes a
+	// A container can be as large as the trace, so none is held whole. This relies on TraceBuilder, which writes a
 	// container's children after its other fields.
 	buffer := partBuffer{input: i, maxSize: maxSize, visit: visit}
 	for resourceEnd, scopeEnd := 0, 0; i.offset < i.totalSize; {
@@ -78,7 +77,7 @@ func (i *traceInput) visitParts(maxSize int, visit func(part []byte) error) erro
 		if err != nil {
 			return err
 		}
-		switch isChild, isInScope := i.unread[0] == tagContainerChild, i.offset < scopeEnd; {
+		switch isChild, isInScope := i.unread[0] == wire.TagContainerChild, i.offset < scopeEnd; {
 		case i.offset >= resourceEnd:
 			resourceEnd, scopeEnd = i.offset+fieldSize, 0
 			i.takeBytes(headerSize)
@@ -103,9 +102,9 @@ func (i *traceInput) visitParts(maxSize int, visit func(part []byte) error) erro
 	return buffer.flushPart()
 }
 
-// traceInput buffers a StoredTrace.
+// traceInput buffers a Trace.
 type traceInput struct {
-	trace StoredTrace
+	trace Trace
 	// reservedSize is the last newSize of trace.ResizeReservation.
 	reservedSize int
 	// unread starts at offset, and is the end of buffer. totalSize is a lower bound until the first call of ReadAt.
@@ -141,7 +140,7 @@ func (i *traceInput) fillBuffer(size int) error {
 			return err
 		}
 		if len(data) == 0 {
-			return errMalformedTrace
+			return wire.ErrMalformedTrace
 		}
 		// From the second iteration on, unread is the whole buffer and stays in place.
 		if len(i.unread) < len(i.buffer) {
@@ -160,7 +159,7 @@ func (i *traceInput) peekField() (headerSize, fieldSize int, err error) {
 	}
 	valueSize, prefixSize := protowire.ConsumeVarint(i.unread[min(1, len(i.unread)):])
 	if prefixSize < 0 || valueSize > uint64(i.totalSize-i.offset-1-prefixSize) {
-		return 0, 0, errMalformedTrace
+		return 0, 0, wire.ErrMalformedTrace
 	}
 	return 1 + prefixSize, 1 + prefixSize + int(valueSize), nil
 }

@@ -1,4 +1,4 @@
-package otlp
+package otlpjson
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 func TestParseTimestampAgreesWithStrconv(t *testing.T) {
@@ -32,11 +34,11 @@ func TestParseTimestampAgreesWithStrconv(t *testing.T) {
 }
 
 func TestEveryJSONFieldHasItsOwnHint(t *testing.T) {
-	for message, fields := range schema {
-		require.Zero(t, messageType(message).findJSONField(nil))
+	for message, fields := range wire.Schema {
+		require.Zero(t, findJSONField(wire.MessageType(message), nil))
 		for number, field := range fields {
-			if field.name != "" {
-				require.EqualValues(t, number, jsonFieldHints[message][hashJSONKey([]byte(field.name))], field.name)
+			if field.Name != "" {
+				require.EqualValues(t, number, jsonFieldHints[message][hashJSONKey([]byte(field.Name))], field.Name)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package otlp
+package wire
 
 import (
 	"encoding/binary"
@@ -29,11 +29,11 @@ func encodePlainEvent(t *testing.T) []byte {
 
 // reverseFields returns message with its fields, and those of its attributes, in the order of pdata.
 func reverseFields(message []byte, attributeTag uint64) (reversed []byte) {
-	reader := fieldReader{data: message}
-	for offset := 0; reader.readField(); offset = reader.end {
-		field := message[offset:reader.end]
-		if reader.tag == attributeTag {
-			field = appendBytesField(nil, byte(attributeTag), reverseFields(reader.getValue(), 0))
+	reader := FieldReader{Data: message}
+	for offset := 0; reader.ReadField(); offset = reader.End {
+		field := message[offset:reader.End]
+		if reader.Tag == attributeTag {
+			field = AppendBytesField(nil, byte(attributeTag), reverseFields(reader.GetValue(), 0))
 		}
 		reversed = slices.Concat(field, reversed)
 	}
@@ -42,13 +42,13 @@ func reverseFields(message []byte, attributeTag uint64) (reversed []byte) {
 
 func TestFastPathsSkipOnlyValidEvents(t *testing.T) {
 	checkEditedEvents(t, encodePlainEvent(t))
-	checkEditedEvents(t, reverseFields(encodePlainEvent(t), tagEventAttribute))
+	checkEditedEvents(t, reverseFields(encodePlainEvent(t), TagEventAttribute))
 }
 
 func checkEditedEvents(t *testing.T, event []byte) {
-	require.True(t, skipPlainEvent(event))
+	require.True(t, SkipPlainEvent(event))
 	checkEvent := func(candidate []byte) {
-		if !skipPlainEvent(candidate) && validateMessage(eventMessage, candidate, 0) != nil {
+		if !SkipPlainEvent(candidate) && ValidateMessage(EventMessage, candidate, 0) != nil {
 			return
 		}
 		if err := proto.Unmarshal(candidate, new(tracepb.Span_Event)); err != nil {

@@ -1,4 +1,4 @@
-package otlp
+package otlpjson
 
 import (
 	"encoding/binary"
@@ -10,6 +10,8 @@ import (
 
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 // AppendJSON appends the OTLP/JSON encoding of the normal form of data, a TracesData that a scan has accepted.
@@ -42,34 +44,36 @@ type renderer struct {
 var enumNames = map[string]map[int32]string{"kind": tracepb.Span_SpanKind_name, "code": tracepb.Status_StatusCode_name}
 
 func (f renderer) appendResourceSpans(output, data []byte) ([]byte, error) {
-	reader, isValid := fieldReader{data: data}, true
-	for separator := ""; isValid && reader.findField(tagResourceSpans); separator = "," {
-		output, isValid = f.appendJSONObject(append(output, separator...), resourceSpansMessage, reader.getValue())
+	reader, isValid := wire.FieldReader{Data: data}, true
+	for separator := ""; isValid && reader.FindField(wire.TagResourceSpans); separator = "," {
+		output, isValid = f.appendJSONObject(append(output, separator...), wire.ResourceSpansMessage, reader.GetValue())
 	}
 	if !isValid {
-		return output, errMalformedTrace
+		return output, wire.ErrMalformedTrace
 	}
-	return output, reader.getError()
+	return output, reader.GetError()
 }
 
-func (f renderer) appendJSONObject(output []byte, message messageType, data []byte) (extended []byte, isValid bool) {
-	var fields messageIndex
-	isValid, separator := fields.indexMessage(message, data), byte('{')
-	for remaining := fields.presentFields; remaining != 0 && isValid; remaining &= remaining - 1 {
+func (f renderer) appendJSONObject(
+	output []byte, message wire.MessageType, data []byte,
+) (extended []byte, isValid bool) {
+	var fields wire.MessageIndex
+	isValid, separator := fields.IndexMessage(message, data), byte('{')
+	for remaining := fields.PresentFields; remaining != 0 && isValid; remaining &= remaining - 1 {
 		number := bits.TrailingZeros32(remaining)
-		field, extent := &schema[message][number], &fields.extents[number]
-		isScalar, value := field.kind != messageKind && !field.isRepeated, data[extent.lastValue:extent.end]
-		if isScalar && message != anyValueMessage && isDefaultScalar(field.kind, value) {
+		field, extent := &wire.Schema[message][number], &fields.Extents[number]
+		isScalar, value := field.Kind != wire.MessageKind && !field.IsRepeated, data[extent.LastValue:extent.End]
+		if isScalar && message != wire.AnyValueMessage && isDefaultScalar(field.Kind, value) {
 			continue
 		}
-		output, separator = append(append(append(output, separator, '"'), field.name...), '"', ':'), ','
-		switch occurrences, tag := data[extent.first:extent.end], uint64(number)<<3|uint64(protowire.BytesType); {
+		output, separator = append(append(append(output, separator, '"'), field.Name...), '"', ':'), ','
+		switch occurrences, tag := data[extent.First:extent.End], uint64(number)<<3|uint64(protowire.BytesType); {
 		case isScalar:
 			output = f.appendJSONScalar(output, field, value)
-		case field.isRepeated:
+		case field.IsRepeated:
 			output, isValid = f.appendJSONArray(output, field, tag, occurrences)
 		default:
-			output, isValid = f.appendJSONObject(output, field.message, mergeRecursively(field.message, occurrences, tag))
+			output, isValid = f.appendJSONObject(output, field.Message, wire.MergeRecursively(field.Message, occurrences, tag))
 		}
 	}
 	if separator == '{' {
@@ -78,23 +82,23 @@ func (f renderer) appendJSONObject(output []byte, message messageType, data []by
 	return append(output, '}'), isValid
 }
 
-func isDefaultScalar(kind fieldKind, value []byte) bool {
-	return len(value) == 0 || kind.getWireType() != protowire.BytesType && decodeNumber(kind, value) == 0
+func isDefaultScalar(kind wire.FieldKind, value []byte) bool {
+	return len(value) == 0 || kind.GetWireType() != protowire.BytesType && wire.DecodeNumber(kind, value) == 0
 }
 
 // appendJSONArray appends the fields of data that have tag, of which there is at least one.
 func (f renderer) appendJSONArray(
-	output []byte, field *fieldSchema, tag uint64, data []byte,
+	output []byte, field *wire.FieldSchema, tag uint64, data []byte,
 ) (extended []byte, isValid bool) {
 	isValid = true
-	for reader, separator := (fieldReader{data: data}), byte('['); isValid && reader.findField(tag); separator = ',' {
+	for reader, separator := (wire.FieldReader{Data: data}), byte('['); isValid && reader.FindField(tag); separator = ',' {
 		switch output = append(f.FlushIfLarge(output), separator); {
-		case field.kind != messageKind:
-			output = f.appendJSONScalar(output, field, reader.getValue())
-		case field.message == keyValueMessage:
-			output, isValid = f.appendJSONAttribute(output, reader.getValue())
+		case field.Kind != wire.MessageKind:
+			output = f.appendJSONScalar(output, field, reader.GetValue())
+		case field.Message == wire.KeyValueMessage:
+			output, isValid = f.appendJSONAttribute(output, reader.GetValue())
 		default:
-			output, isValid = f.appendJSONObject(output, field.message, reader.getValue())
+			output, isValid = f.appendJSONObject(output, field.Message, reader.GetValue())
 		}
 	}
 	return append(output, ']'), isValid
@@ -102,49 +106,49 @@ func (f renderer) appendJSONArray(
 
 // appendJSONAttribute is appendJSONObject for a KeyValue. Those with a key and one scalar need no index.
 func (f renderer) appendJSONAttribute(output, attribute []byte) (extended []byte, isValid bool) {
-	key, value := splitScalarAttribute(attribute)
+	key, value := wire.SplitScalarAttribute(attribute)
 	if len(key) == 0 {
-		return f.appendJSONObject(output, keyValueMessage, attribute)
+		return f.appendJSONObject(output, wire.KeyValueMessage, attribute)
 	}
-	if output = f.appendJSONString(append(output, `{"key":`...), key); value[0] == tagStringValue {
+	if output = f.appendJSONString(append(output, `{"key":`...), key); value[0] == wire.TagStringValue {
 		return append(f.appendJSONString(append(output, `,"value":{"stringValue":`...), value[2:]), "}}"...), true
 	}
-	field := &schema[anyValueMessage][value[0]>>3]
-	output = append(append(append(output, `,"value":{"`...), field.name...), '"', ':')
+	field := &wire.Schema[wire.AnyValueMessage][value[0]>>3]
+	output = append(append(append(output, `,"value":{"`...), field.Name...), '"', ':')
 	return append(f.appendJSONScalar(output, field, value[1:]), "}}"...), true
 }
 
-func (f renderer) appendJSONScalar(output []byte, field *fieldSchema, value []byte) []byte {
-	switch field.kind {
-	case stringKind:
+func (f renderer) appendJSONScalar(output []byte, field *wire.FieldSchema, value []byte) []byte {
+	switch field.Kind {
+	case wire.StringKind:
 		return f.appendJSONString(output, value)
-	case bytesKind:
+	case wire.BytesKind:
 		return append(f.AppendBase64(append(output, '"'), value), '"')
-	case idKind:
+	case wire.IDKind:
 		if f.usesProtoJSON {
 			return append(f.AppendBase64(append(output, '"'), value), '"')
 		}
 		return append(hex.AppendEncode(append(output, '"'), value), '"')
-	case enumKind:
+	case wire.EnumKind:
 		if !f.usesProtoJSON {
 			break
 		}
-		if name, hasName := enumNames[field.name][int32(decodeNumber(enumKind, value))]; hasName {
+		if name, hasName := enumNames[field.Name][int32(wire.DecodeNumber(wire.EnumKind, value))]; hasName {
 			return strconv.AppendQuote(output, name)
 		}
 	}
 	return appendJSONNumber(output, field, value)
 }
 
-func appendJSONNumber(output []byte, field *fieldSchema, value []byte) []byte {
-	switch number := decodeNumber(field.kind, value); field.kind {
-	case boolKind:
+func appendJSONNumber(output []byte, field *wire.FieldSchema, value []byte) []byte {
+	switch number := wire.DecodeNumber(field.Kind, value); field.Kind {
+	case wire.BoolKind:
 		return strconv.AppendBool(output, number != 0)
-	case int64Kind:
+	case wire.Int64Kind:
 		return append(strconv.AppendInt(append(output, '"'), int64(number), 10), '"')
-	case fixed64Kind:
+	case wire.Fixed64Kind:
 		return append(strconv.AppendUint(append(output, '"'), number, 10), '"')
-	case doubleKind:
+	case wire.DoubleKind:
 		return appendJSONDouble(output, math.Float64frombits(number))
 	default:
 		return strconv.AppendInt(output, int64(number), 10)
@@ -198,7 +202,7 @@ func appendEscaped(output, text []byte) []byte {
 	if isPlainText(text) {
 		return append(output, text...)
 	}
-	text = repairUTF8(text)
+	text = wire.RepairUTF8(text)
 	start := 0
 	for index, character := range text {
 		switch {
@@ -214,23 +218,23 @@ func appendEscaped(output, text []byte) []byte {
 	return append(output, text[start:]...)
 }
 
-// appendValueText appends an AnyValue in label form as display text: a string, number or boolean as itself,
+// AppendValueText appends an AnyValue in label form as display text: a string, number or boolean as itself,
 // and any other value as OTLP/JSON.
-func appendValueText(output, value []byte) []byte {
-	reader := fieldReader{data: value}
-	if !reader.readField() {
+func AppendValueText(output, value []byte) []byte {
+	reader := wire.FieldReader{Data: value}
+	if !reader.ReadField() {
 		return output
 	}
-	switch scalar := reader.getValue(); reader.tag {
-	case tagStringValue:
+	switch scalar := reader.GetValue(); reader.Tag {
+	case wire.TagStringValue:
 		return append(output, scalar...)
-	case tagBoolValue:
-		return strconv.AppendBool(output, decodeNumber(boolKind, scalar) != 0)
-	case tagIntValue:
-		return strconv.AppendInt(output, int64(decodeNumber(int64Kind, scalar)), 10)
-	case tagDoubleValue:
-		return strconv.AppendFloat(output, math.Float64frombits(decodeNumber(doubleKind, scalar)), 'g', -1, 64)
+	case wire.TagBoolValue:
+		return strconv.AppendBool(output, wire.DecodeNumber(wire.BoolKind, scalar) != 0)
+	case wire.TagIntValue:
+		return strconv.AppendInt(output, int64(wire.DecodeNumber(wire.Int64Kind, scalar)), 10)
+	case wire.TagDoubleValue:
+		return strconv.AppendFloat(output, math.Float64frombits(wire.DecodeNumber(wire.DoubleKind, scalar)), 'g', -1, 64)
 	}
-	output, _ = renderer{}.appendJSONObject(output, anyValueMessage, value)
+	output, _ = renderer{}.appendJSONObject(output, wire.AnyValueMessage, value)
 	return output
 }

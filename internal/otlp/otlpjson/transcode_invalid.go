@@ -1,9 +1,11 @@
-package otlp
+package otlpjson
 
 import (
 	"fmt"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 // invalidValues tracks the well-formed JSON values that do not fit their field. Such a value invalidates the
@@ -20,10 +22,10 @@ type invalidValues struct {
 }
 
 // transcodeChild transcodes a span or a container, or placeholders for its spans if it has an invalid value.
-func (t *transcoder) transcodeChild(message messageType) error {
+func (t *transcoder) transcodeChild(message wire.MessageType) error {
 	start, firstSpan, isParentInvalid := len(t.output), t.spanCount, t.hasInvalidValue
 	t.hasInvalidValue = false
-	if t.childCount++; message == spanMessage {
+	if t.childCount++; message == wire.SpanMessage {
 		t.spanCount++
 	}
 	err := t.transcodeMessage(message, 0)
@@ -41,30 +43,30 @@ func (t *transcoder) transcodeChild(message messageType) error {
 }
 
 // appendPlaceholders appends the fields of a message with spanCount spans that have no IDs.
-func (t *transcoder) appendPlaceholders(message messageType, spanCount int) {
-	if message == spanMessage {
+func (t *transcoder) appendPlaceholders(message wire.MessageType, spanCount int) {
+	if message == wire.SpanMessage {
 		if t.noteEnd == 0 {
-			t.output = appendNote(t.output, "invalid OTLP/JSON value: "+t.firstError.Error())
+			t.output = wire.AppendNote(t.output, "invalid OTLP/JSON value: "+t.firstError.Error())
 			t.noteEnd = len(t.output)
 		}
 		return
 	}
-	child, childCount := scopeSpansMessage, 1
-	if message == scopeSpansMessage {
-		child, childCount = spanMessage, spanCount
+	child, childCount := wire.ScopeSpansMessage, 1
+	if message == wire.ScopeSpansMessage {
+		child, childCount = wire.SpanMessage, spanCount
 	}
 	for range childCount {
 		var start int
-		t.output, start = beginValue(append(t.output, tagContainerChild))
+		t.output, start = wire.BeginValue(append(t.output, wire.TagContainerChild))
 		t.appendPlaceholders(child, spanCount)
-		t.output = endValue(t.output, start)
+		t.output = wire.EndValue(t.output, start)
 	}
 }
 
 // recordInvalidValue follows the reading of text, which is no value of field.
-func (t *transcoder) recordInvalidValue(field *fieldSchema, text []byte) {
+func (t *transcoder) recordInvalidValue(field *wire.FieldSchema, text []byte) {
 	if t.hasInvalidValue = true; t.firstError == nil {
-		t.firstError = t.newValueError(t.offset, quoteInput(string(text), 40)+" is not a valid "+field.name)
+		t.firstError = t.newValueError(t.offset, quoteInput(string(text), 40)+" is not a valid "+field.Name)
 	}
 }
 

@@ -1,6 +1,11 @@
-package otlp
+package stored
 
-import "slices"
+import (
+	"slices"
+
+	"flowdedup/internal/otlp/otlpjson"
+	"flowdedup/internal/otlp/wire"
+)
 
 const (
 	// The spans of a divided part take at least 1/maxContextRatio of the size of their resource and scope, even if that
@@ -25,28 +30,28 @@ func DivideJSONPart(part []byte, maxSize int, visit func([]byte) error) error {
 }
 
 func dividePart(part []byte, maxSize int, isJSON bool, visit func([]byte) error) error {
-	measure := func(_ messageType, data []byte) int { return len(data) }
+	measure := func(_ wire.MessageType, data []byte) int { return len(data) }
 	if isJSON {
-		measure = measureMessage
+		measure = otlpjson.MeasureMessage
 	}
-	if len(part) > maxDividedSize || measure(tracesDataMessage, part) <= maxSize {
+	if len(part) > maxDividedSize || measure(wire.TracesDataMessage, part) <= maxSize {
 		return visit(part)
 	}
 	// These bound the framing in both encodings.
 	const containerFramingSize, spanFramingSize = 48, 5
-	var builder traceBuilder
+	var builder wire.TraceBuilder
 	var size, resourceSize, scopeSize int
-	iterator := newSpanIterator(part)
-	for iterator.readSpan() {
+	iterator := wire.NewSpanIterator(part)
+	for iterator.ReadSpan() {
 		isWithinLimit := size <= maxSize
-		hasNewResource, hasNewScope := iterator.hasNewResource(), iterator.hasNewScope()
-		context, spanSize := iterator.getContext(), measure(spanMessage, iterator.getSpan())+spanFramingSize
+		hasNewResource, hasNewScope := iterator.HasNewResource(), iterator.HasNewScope()
+		context, spanSize := iterator.GetContext(), measure(wire.SpanMessage, iterator.GetSpan())+spanFramingSize
 		if hasNewResource {
-			resourceSize = measure(resourceSpansMessage, context.resource) + containerFramingSize
+			resourceSize = measure(wire.ResourceSpansMessage, context.Resource) + containerFramingSize
 			size += resourceSize
 		}
 		if hasNewScope {
-			scopeSize = measure(scopeSpansMessage, context.scope) + containerFramingSize
+			scopeSize = measure(wire.ScopeSpansMessage, context.Scope) + containerFramingSize
 			size += scopeSize
 		}
 		contextSize := resourceSize + scopeSize
@@ -54,17 +59,17 @@ func dividePart(part []byte, maxSize int, isJSON bool, visit func([]byte) error)
 		if isJSON && (isWithinLimit || contextSize-2*containerFramingSize < maxSize) {
 			limit = maxSize
 		}
-		if size += spanSize; len(builder.output) > 0 && size > limit {
-			divided := builder.closeContainers()
+		if size += spanSize; len(builder.Output) > 0 && size > limit {
+			divided := builder.CloseContainers()
 			if err := visit(slices.Clip(divided)); err != nil {
 				return err
 			}
-			builder.output, size = divided[:0], contextSize+spanSize
+			builder.Output, size = divided[:0], contextSize+spanSize
 		}
-		builder.addSpan(context, iterator.getSpan())
+		builder.AddSpan(context, iterator.GetSpan())
 	}
-	if err := iterator.getError(); err != nil {
+	if err := iterator.GetError(); err != nil {
 		return err
 	}
-	return visit(builder.closeContainers())
+	return visit(builder.CloseContainers())
 }

@@ -1,4 +1,4 @@
-package otlp
+package otlpjson
 
 import (
 	"bytes"
@@ -12,6 +12,8 @@ import (
 
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"flowdedup/internal/otlp/wire"
 )
 
 const (
@@ -43,7 +45,7 @@ func TranscodeJSON(output, document []byte) ([]byte, error) {
 		return output, nil
 	}
 	transcoder := transcoder{jsonReader: jsonReader{input: document}, output: output}
-	err := transcoder.transcodeMessage(tracesDataMessage, 0)
+	err := transcoder.transcodeMessage(wire.TracesDataMessage, 0)
 	if transcoder.peekByte(); err == nil && transcoder.offset < len(document) {
 		err = transcoder.newSyntaxError()
 	}
@@ -52,28 +54,28 @@ func TranscodeJSON(output, document []byte) ([]byte, error) {
 	}
 	if transcoder.misplacedKey != "" && transcoder.warningEnd == 0 {
 		warning := fmt.Sprintf("the key %q is at a wrong level, so its spans are not saved", transcoder.misplacedKey)
-		return appendBytesField(transcoder.output, tagResourceSpans, appendNote(nil, warning)), nil
+		return wire.AppendBytesField(transcoder.output, wire.TagResourceSpans, wire.AppendNote(nil, warning)), nil
 	}
 	return transcoder.output, nil
 }
 
 // isMisplacedKey reports whether key, which m does not define, shows that m holds spans or is one.
-func (m messageType) isMisplacedKey(key []byte) bool {
+func isMisplacedKey(m wire.MessageType, key []byte) bool {
 	switch string(key) {
 	case "resourceSpans", "resource_spans", "scopeSpans", "scope_spans", "spans", "spanId", "span_id":
-		return m.isContainer() || m == resourceMessage || m == scopeMessage
+		return m.IsContainer() || m == wire.ResourceMessage || m == wire.ScopeMessage
 	}
 	return false
 }
 
-func (t *transcoder) transcodeMessage(message messageType, depth int) error {
-	if message.isCollection() {
-		if depth++; depth > MaxNesting {
-			return ErrTooDeep
+func (t *transcoder) transcodeMessage(message wire.MessageType, depth int) error {
+	if message.IsCollection() {
+		if depth++; depth > wire.MaxNesting {
+			return wire.ErrTooDeep
 		}
 	}
 	if !t.skipByte('{') {
-		return t.skipInvalidValue(message.isContainer() || message == spanMessage, "an object")
+		return t.skipInvalidValue(message.IsContainer() || message == wire.SpanMessage, "an object")
 	}
 	var ignoredKey string
 	firstChild := t.childCount
@@ -85,11 +87,11 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		if err != nil || !isString || !t.skipByte(':') {
 			return t.newSyntaxError()
 		}
-		number := message.findJSONField(key)
-		switch field := &schema[message][number]; {
+		number := findJSONField(message, key)
+		switch field := &wire.Schema[message][number]; {
 		case number == 0 || t.peekByte() == 'n':
 			err = t.skipMember(message, key, &ignoredKey)
-		case field.isRepeated:
+		case field.IsRepeated:
 			err = t.transcodeRepeatedField(number, field, depth)
 		default:
 			err = t.transcodeField(number, field, depth)
@@ -99,7 +101,7 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 		}
 	}
 	if ignoredKey != "" && t.childCount == firstChild && t.warningEnd == 0 {
-		t.output = appendNote(t.output, formatIgnoredField(message, "key "+quoteInput(ignoredKey, 80)))
+		t.output = wire.AppendNote(t.output, wire.FormatIgnoredField(message, "key "+quoteInput(ignoredKey, 80)))
 		t.warningEnd = len(t.output)
 	}
 	return nil
@@ -107,9 +109,9 @@ func (t *transcoder) transcodeMessage(message messageType, depth int) error {
 
 // skipMember reads a null, or the value of a key that message does not define. It sets misplacedKey, and
 // ignoredKey for an array or object in a container. The empty value of a misplaced key counts as a null.
-func (t *transcoder) skipMember(message messageType, key []byte, ignoredKey *string) error {
+func (t *transcoder) skipMember(message wire.MessageType, key []byte, ignoredKey *string) error {
 	// Reading a string can overwrite key.
-	first, name, isMisplaced := t.peekByte(), string(key), message.isMisplacedKey(key)
+	first, name, isMisplaced := t.peekByte(), string(key), isMisplacedKey(message, key)
 	content, _, err := t.readText()
 	isCollection := first == '[' || first == '{'
 	if err == nil && isCollection {
@@ -118,7 +120,7 @@ func (t *transcoder) skipMember(message messageType, key []byte, ignoredKey *str
 	if err != nil || first == 'n' || isMisplaced && len(content) == 0 {
 		return err
 	}
-	if isCollection && message.isContainer() {
+	if isCollection && message.IsContainer() {
 		*ignoredKey = name
 	}
 	if isMisplaced && t.misplacedKey == "" {
@@ -127,15 +129,15 @@ func (t *transcoder) skipMember(message messageType, key []byte, ignoredKey *str
 	return nil
 }
 
-func (t *transcoder) transcodeRepeatedField(number int, field *fieldSchema, depth int) error {
+func (t *transcoder) transcodeRepeatedField(number int, field *wire.FieldSchema, depth int) error {
 	if !t.skipByte('[') {
-		return t.skipInvalidValue(field.holdsSpans(), "an array")
+		return t.skipInvalidValue(field.HoldsSpans(), "an array")
 	}
 	for isFirst := true; !t.skipByte(']'); isFirst = false {
 		if !isFirst && !t.skipByte(',') {
 			return t.newSyntaxError()
 		}
-		if field.message == keyValueMessage && t.transcodePlainAttribute(number) {
+		if field.Message == wire.KeyValueMessage && t.transcodePlainAttribute(number) {
 			continue
 		}
 		if err := t.transcodeField(number, field, depth); err != nil {
@@ -158,51 +160,52 @@ func (t *transcoder) transcodePlainAttribute(number int) bool {
 		return false
 	}
 	value := rest[len(separator):][:measurePlainText(rest[len(separator):])]
-	size := 3*minFieldOverhead + len(key) + len(value)
+	size := 3*wire.MinFieldOverhead + len(key) + len(value)
 	rest = rest[len(separator)+len(value):]
 	if size >= 0x80 || len(rest) < len(suffix) || string(rest[:len(suffix)]) != suffix {
 		return false
 	}
 	output := t.output
-	output = append(append(output, byte(number<<3)|byte(protowire.BytesType), byte(size), tagKey, byte(len(key))), key...)
-	output = append(output, tagValue, byte(minFieldOverhead+len(value)), tagStringValue, byte(len(value)))
+	output = append(output, byte(number<<3)|byte(protowire.BytesType), byte(size), wire.TagKey, byte(len(key)))
+	output = append(output, key...)
+	output = append(output, wire.TagValue, byte(wire.MinFieldOverhead+len(value)), wire.TagStringValue, byte(len(value)))
 	output = append(output, value...)
 	t.output, t.offset = output, len(t.input)-len(rest)+len(suffix)
 	return true
 }
 
-func (t *transcoder) transcodeField(number int, field *fieldSchema, depth int) (err error) {
-	if field.kind != messageKind {
+func (t *transcoder) transcodeField(number int, field *wire.FieldSchema, depth int) (err error) {
+	if field.Kind != wire.MessageKind {
 		return t.transcodeScalar(number, field)
 	}
 	var start int
-	t.output, start = beginValue(appendTag(t.output, number, field.kind))
-	if field.holdsSpans() {
-		err = t.transcodeChild(field.message)
+	t.output, start = wire.BeginValue(wire.AppendTag(t.output, number, field.Kind))
+	if field.HoldsSpans() {
+		err = t.transcodeChild(field.Message)
 	} else {
-		err = t.transcodeMessage(field.message, depth)
+		err = t.transcodeMessage(field.Message, depth)
 	}
-	t.output = endValue(t.output, start)
+	t.output = wire.EndValue(t.output, start)
 	return err
 }
 
-func (t *transcoder) transcodeScalar(number int, field *fieldSchema) error {
+func (t *transcoder) transcodeScalar(number int, field *wire.FieldSchema) error {
 	text, isString, err := t.readText()
 	if err != nil {
 		return err
 	}
 	var isValid bool
-	if field.kind.getWireType() != protowire.BytesType {
+	if field.Kind.GetWireType() != protowire.BytesType {
 		var value uint64
-		kind := field.kind
-		if value, isValid = parseNumber(field, text); !isValid && kind == int64Kind {
+		kind := field.Kind
+		if value, isValid = parseNumber(field, text); !isValid && kind == wire.Int64Kind {
 			// The JavaScript SDK writes every integral number as an intValue.
-			number, kind = tagDoubleValue>>3, doubleKind
-			value, isValid = parseNumber(&schema[anyValueMessage][number], text)
+			number, kind = wire.TagDoubleValue>>3, wire.DoubleKind
+			value, isValid = parseNumber(&wire.Schema[wire.AnyValueMessage][number], text)
 		}
-		t.output = appendNumber(appendTag(t.output, number, kind), kind, value)
-	} else if isString || field.kind == stringKind && !bytes.ContainsAny(text[:1], "[{n") {
-		t.output, isValid = appendDecodedText(appendTag(t.output, number, field.kind), field.kind, text)
+		t.output = wire.AppendNumber(wire.AppendTag(t.output, number, kind), kind, value)
+	} else if isString || field.Kind == wire.StringKind && !bytes.ContainsAny(text[:1], "[{n") {
+		t.output, isValid = appendDecodedText(wire.AppendTag(t.output, number, field.Kind), field.Kind, text)
 	}
 	if !isValid {
 		t.recordInvalidValue(field, text)
@@ -212,11 +215,11 @@ func (t *transcoder) transcodeScalar(number int, field *fieldSchema) error {
 
 // jsonFieldHints is indexed by message and hashJSONKey, and has the number of a field whose name has that hash. It is
 // constant.
-var jsonFieldHints = func() (hints [len(schema)][math.MaxUint8 + 1]uint8) {
-	for message, fields := range schema {
+var jsonFieldHints = func() (hints [len(wire.Schema)][math.MaxUint8 + 1]uint8) {
+	for message, fields := range wire.Schema {
 		for number, field := range fields {
-			if field.name != "" {
-				hints[message][hashJSONKey([]byte(field.name))] = uint8(number)
+			if field.Name != "" {
+				hints[message][hashJSONKey([]byte(field.Name))] = uint8(number)
 			}
 		}
 	}
@@ -231,18 +234,18 @@ func hashJSONKey(key []byte) uint8 {
 }
 
 // findJSONField returns the number of the field with a lowerCamelCase or snake_case key, or zero.
-func (m messageType) findJSONField(key []byte) int {
-	fields := schema[m]
-	if hint := jsonFieldHints[m][hashJSONKey(key)]; fields[hint].name == string(key) {
+func findJSONField(m wire.MessageType, key []byte) int {
+	fields := wire.Schema[m]
+	if hint := jsonFieldHints[m][hashJSONKey(key)]; fields[hint].Name == string(key) {
 		return int(hint)
 	}
 	for number := range fields {
-		if fields[number].name == string(key) {
+		if fields[number].Name == string(key) {
 			return number
 		}
 	}
 	for number := range fields {
-		if matchesSnakeCase(key, fields[number].name) {
+		if matchesSnakeCase(key, fields[number].Name) {
 			return number
 		}
 	}
@@ -256,13 +259,13 @@ func (m messageType) findJSONField(key []byte) int {
 
 // deprecatedKeys has the names of opentelemetry-proto before 0.19, and pdata's name for field 1000. It is constant.
 var deprecatedKeys = [...]struct {
-	message messageType
+	message wire.MessageType
 	name    string
 	tag     int
 }{
-	{resourceSpansMessage, "instrumentationLibrarySpans", tagContainerChild},
-	{resourceSpansMessage, "deprecatedScopeSpans", tagContainerChild},
-	{scopeSpansMessage, "instrumentationLibrary", tagContainerHeader},
+	{wire.ResourceSpansMessage, "instrumentationLibrarySpans", wire.TagContainerChild},
+	{wire.ResourceSpansMessage, "deprecatedScopeSpans", wire.TagContainerChild},
+	{wire.ScopeSpansMessage, "instrumentationLibrary", wire.TagContainerHeader},
 }
 
 func matchesSnakeCase(key []byte, camelCaseName string) bool {
@@ -280,17 +283,17 @@ func matchesSnakeCase(key []byte, camelCaseName string) bool {
 }
 
 // appendDecodedText appends the length-prefixed value of a string, bytes or ID field.
-func appendDecodedText(output []byte, kind fieldKind, text []byte) (extended []byte, isValid bool) {
-	if kind == stringKind {
+func appendDecodedText(output []byte, kind wire.FieldKind, text []byte) (extended []byte, isValid bool) {
+	if kind == wire.StringKind {
 		return protowire.AppendBytes(output, text), true
 	}
-	output, start := beginValue(output)
-	if kind == idKind {
+	output, start := wire.BeginValue(output)
+	if kind == wire.IDKind {
 		decoded, err := hex.AppendDecode(output, text)
 		if err != nil {
-			return endValue(append(output, 0), start), true
+			return wire.EndValue(append(output, 0), start), true
 		}
-		return endValue(decoded, start), true
+		return wire.EndValue(decoded, start), true
 	}
 	// Protobuf's JSON mapping allows both base64 alphabets, with or without padding.
 	encoding := base64.RawStdEncoding
@@ -298,32 +301,32 @@ func appendDecodedText(output []byte, kind fieldKind, text []byte) (extended []b
 		encoding = base64.RawURLEncoding
 	}
 	output, err := encoding.AppendDecode(output, bytes.TrimRight(text, "="))
-	return endValue(output, start), err == nil
+	return wire.EndValue(output, start), err == nil
 }
 
-// parseNumber converts the text of a numeric field to the representation of decodeNumber.
-func parseNumber(field *fieldSchema, text []byte) (number uint64, isValid bool) {
-	switch field.kind {
-	case boolKind:
+// parseNumber converts the text of a numeric field to the representation of DecodeNumber.
+func parseNumber(field *wire.FieldSchema, text []byte) (number uint64, isValid bool) {
+	switch field.Kind {
+	case wire.BoolKind:
 		if string(text) == "true" {
 			return 1, true
 		}
 		return 0, string(text) == "false"
-	case doubleKind:
+	case wire.DoubleKind:
 		value, err := strconv.ParseFloat(string(text), 64)
 		return math.Float64bits(value), err == nil
-	case int64Kind:
+	case wire.Int64Kind:
 		return parseInteger(text, true, 64)
-	case fixed64Kind:
+	case wire.Fixed64Kind:
 		if number, isValid = parseTimestamp(text); isValid {
 			return number, true
 		}
 		return parseInteger(text, false, 64)
-	case uint32Kind, fixed32Kind:
+	case wire.Uint32Kind, wire.Fixed32Kind:
 		return parseInteger(text, false, 32)
-	case enumKind:
+	case wire.EnumKind:
 		values := tracepb.Span_SpanKind_value
-		if field == statusMessage.findField(tagStatusCode>>3) {
+		if field == wire.StatusMessage.FindField(wire.TagStatusCode>>3) {
 			values = tracepb.Status_StatusCode_value
 		}
 		if value, isName := values[string(text)]; isName {

@@ -1,4 +1,4 @@
-package otlp
+package stored
 
 import (
 	"encoding/binary"
@@ -7,13 +7,14 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/prefetch"
 )
 
 const (
 	maxPrefetchSize     = 2 << 10
 	minContextBlockSize = 16 << 10
-	// MaxJoinedSize is part of the format: a larger StoredTrace is in normal form.
+	// MaxJoinedSize is part of the format: a larger Trace is in normal form.
 	MaxJoinedSize = 128 << 10
 )
 
@@ -38,7 +39,7 @@ type Merger struct {
 	// isInputDistinct omits the search for copies.
 	isInputDistinct bool
 
-	builder traceBuilder
+	builder wire.TraceBuilder
 	// firstSpans has the first span of each span ID as it is in its fragment, or the zero value once that is in digests.
 	// Most traces need one call and repeat no ID, so they are never hashed. It is nil from the second call on.
 	firstSpans map[uint64]spanCandidate
@@ -81,7 +82,7 @@ func sumSizes(fragments [][]byte) (size int) {
 }
 
 // JoinFragments replaces all calls of MergeFragments for a small trace that has distinctCount spans apart from copies.
-// It keeps the encoding of the spans, which StoredTrace normalizes for the few traces that are ever read. It returns
+// It keeps the encoding of the spans, which Trace normalizes for the few traces that are ever read. It returns
 // nil, and has no effect, if the trace is large or has another number of spans.
 func (m *Merger) JoinFragments(fragments [][]byte, distinctCount int) []byte {
 	size := sumSizes(fragments)
@@ -89,20 +90,20 @@ func (m *Merger) JoinFragments(fragments [][]byte, distinctCount int) []byte {
 		return nil
 	}
 	// With the spare capacity, a parser of the result stays on its fast path.
-	builder, spanCount := traceBuilder{output: slices.Grow(m.spare, size+attributeWindowSize)}, 0
+	builder, spanCount := wire.TraceBuilder{Output: slices.Grow(m.spare, size+wire.AttributeWindowSize)}, 0
 	for _, fragment := range fragments {
-		iterator := newSpanIterator(fragment)
-		for ; iterator.readSpan(); spanCount++ {
-			builder.addSpan(iterator.getContext(), iterator.getSpan())
+		iterator := wire.NewSpanIterator(fragment)
+		for ; iterator.ReadSpan(); spanCount++ {
+			builder.AddSpan(iterator.GetContext(), iterator.GetSpan())
 		}
-		if iterator.getError() != nil {
+		if iterator.GetError() != nil {
 			return nil
 		}
 	}
 	if spanCount != distinctCount {
 		return nil
 	}
-	m.SpanCount, m.result, m.spare = spanCount, builder.closeContainers(), nil
+	m.SpanCount, m.result, m.spare = spanCount, builder.CloseContainers(), nil
 	return m.result
 }
 
@@ -118,47 +119,47 @@ func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
 	if m.firstSpans, m.spareSpans = m.spareSpans, nil; m.SpanCount == 0 && m.firstSpans == nil {
 		m.firstSpans = map[uint64]spanCandidate{}
 	}
-	m.builder.output, m.contextBlock, m.spare = slices.Grow(m.spare, sumSizes(fragments)), m.contextBlock[:0], nil
+	m.builder.Output, m.contextBlock, m.spare = slices.Grow(m.spare, sumSizes(fragments)), m.contextBlock[:0], nil
 	m.contexts = slices.Delete(m.contexts, 0, len(m.contexts))
-	defer func() { m.builder = traceBuilder{} }()
+	defer func() { m.builder = wire.TraceBuilder{} }()
 	for index, fragment := range fragments {
 		if err := m.addFragment(fragment); err != nil {
 			return nil, fmt.Errorf("fragment %d: %w", index, err)
 		}
 	}
-	m.result = m.builder.closeContainers()
+	m.result = m.builder.CloseContainers()
 	return m.result, nil
 }
 
 func (m *Merger) addFragment(fragment []byte) (err error) {
 	var candidate spanCandidate
-	iterator := newSpanIterator(fragment)
-	for iterator.readSpan() {
-		hasNewResource, hasNewScope := iterator.hasNewResource(), iterator.hasNewScope()
-		context := iterator.getContext()
+	iterator := wire.NewSpanIterator(fragment)
+	for iterator.ReadSpan() {
+		hasNewResource, hasNewScope := iterator.HasNewResource(), iterator.HasNewScope()
+		context := iterator.GetContext()
 		if hasNewResource {
-			if candidate.resource, err = m.addContext(resourceSpansMessage, context.resource); err != nil {
+			if candidate.resource, err = m.addContext(wire.ResourceSpansMessage, context.Resource); err != nil {
 				return err
 			}
 		}
 		if hasNewScope {
-			if candidate.scope, err = m.addContext(scopeSpansMessage, context.scope); err != nil {
+			if candidate.scope, err = m.addContext(wire.ScopeSpansMessage, context.Scope); err != nil {
 				return err
 			}
 		}
-		candidate.span = iterator.getSpan()
-		if m.currentSpan, err = appendValidatedMessage(m.currentSpan[:0], spanMessage, candidate.span); err != nil {
+		candidate.span = iterator.GetSpan()
+		if m.currentSpan, err = appendValidatedMessage(m.currentSpan[:0], wire.SpanMessage, candidate.span); err != nil {
 			return err
 		}
 		if m.isInputDistinct || m.registerSpan(candidate) {
-			m.builder.addSpan(spanContext{resource: candidate.resource.data, scope: candidate.scope.data}, m.currentSpan)
+			m.builder.AddSpan(wire.SpanContext{Resource: candidate.resource.data, Scope: candidate.scope.data}, m.currentSpan)
 			m.SpanCount++
 		}
 	}
-	return iterator.getError()
+	return iterator.GetError()
 }
 
-func (m *Merger) addContext(container messageType, fields []byte) (_ *lazyHash, err error) {
+func (m *Merger) addContext(container wire.MessageType, fields []byte) (_ *lazyHash, err error) {
 	// Growing the block would copy the earlier contexts, which keep the previous block alive.
 	if cap(m.contextBlock)-len(m.contextBlock) < len(fields) {
 		m.contextBlock = make([]byte, 0, max(len(fields), minContextBlockSize))
@@ -172,21 +173,21 @@ func (m *Merger) addContext(container messageType, fields []byte) (_ *lazyHash, 
 }
 
 // appendValidatedMessage validates data and appends its normal form.
-func appendValidatedMessage(output []byte, message messageType, data []byte) ([]byte, error) {
-	if extended, isCommon := appendCommonMessage(output, message, data, 0); isCommon {
+func appendValidatedMessage(output []byte, message wire.MessageType, data []byte) ([]byte, error) {
+	if extended, isCommon := wire.AppendCommonMessage(output, message, data, 0); isCommon {
 		return extended, nil
 	}
-	if err := validateMessage(message, data, 0); err != nil {
+	if err := wire.ValidateMessage(message, data, 0); err != nil {
 		return nil, err
 	}
-	return normalForm.appendMessage(output, message, data), nil
+	return wire.NormalForm.AppendMessage(output, message, data), nil
 }
 
 // registerSpan reports whether candidate, whose normal form is currentSpan, differs from all earlier spans.
 func (m *Merger) registerSpan(candidate spanCandidate) bool {
-	reader := fieldReader{data: m.currentSpan}
-	if m.firstSpans != nil && reader.findField(tagSpanID) {
-		spanID := decodeSpanID(reader.getValue())
+	reader := wire.FieldReader{Data: m.currentSpan}
+	if m.firstSpans != nil && reader.FindField(wire.TagSpanID) {
+		spanID := wire.DecodeSpanID(reader.GetValue())
 		first, isRepeated := m.firstSpans[spanID]
 		if !isRepeated {
 			m.firstSpans[spanID] = candidate
@@ -203,7 +204,8 @@ func (m *Merger) registerSpan(candidate spanCandidate) bool {
 
 // addEarlierDigest is addDigest for an element of firstSpans.
 func (m *Merger) addEarlierDigest(first spanCandidate) {
-	m.earlierSpan, _ = appendValidatedMessage(m.earlierSpan[:0], spanMessage, first.span) // addFragment has validated it.
+	// addFragment has validated first.span.
+	m.earlierSpan, _ = appendValidatedMessage(m.earlierSpan[:0], wire.SpanMessage, first.span)
 	first.span = m.earlierSpan
 	m.addDigest(first)
 }
@@ -212,9 +214,9 @@ func (m *Merger) addEarlierDigest(first spanCandidate) {
 func (m *Merger) addDigest(candidate spanCandidate) bool {
 	input := make([]byte, 0, 48)
 	for _, hash := range [...]xxh3.Uint128{
-		m.hashMessage(resourceSpansMessage, candidate.resource),
-		m.hashMessage(scopeSpansMessage, candidate.scope),
-		m.hashMessage(spanMessage, &lazyHash{data: candidate.span}),
+		m.hashMessage(wire.ResourceSpansMessage, candidate.resource),
+		m.hashMessage(wire.ScopeSpansMessage, candidate.scope),
+		m.hashMessage(wire.SpanMessage, &lazyHash{data: candidate.span}),
 	} {
 		input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, hash.Lo), hash.Hi)
 	}
@@ -226,9 +228,9 @@ func (m *Merger) addDigest(candidate spanCandidate) bool {
 	return len(m.digests) > previousCount
 }
 
-func (m *Merger) hashMessage(message messageType, lazy *lazyHash) xxh3.Uint128 {
+func (m *Merger) hashMessage(message wire.MessageType, lazy *lazyHash) xxh3.Uint128 {
 	if !lazy.isComputed {
-		m.buffer = comparisonForm.appendMessage(m.buffer[:0], message, lazy.data)
+		m.buffer = wire.ComparisonForm.AppendMessage(m.buffer[:0], message, lazy.data)
 		lazy.hash, lazy.isComputed = xxh3.Hash128(m.buffer), true
 	}
 	return lazy.hash

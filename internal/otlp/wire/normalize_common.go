@@ -1,4 +1,4 @@
-package otlp
+package wire
 
 import (
 	"encoding/binary"
@@ -7,11 +7,11 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// appendCommonMessage validates data and appends its normal form, if that only reorders and omits fields. That holds
-// for the messages of all usual senders, and costs a fraction of validateMessage and form.appendMessage. It fails,
+// AppendCommonMessage validates data and appends its normal form, if that only reorders and omits fields. That holds
+// for the messages of all usual senders, and costs a fraction of ValidateMessage and form.AppendMessage. It fails,
 // with a nil result, for anything else, and for anything nested in more than one collection.
-func appendCommonMessage(output []byte, message messageType, data []byte, depth int) (extended []byte, isCommon bool) {
-	if message.isCollection() {
+func AppendCommonMessage(output []byte, message MessageType, data []byte, depth int) (extended []byte, isCommon bool) {
+	if message.IsCollection() {
 		if depth++; depth > 1 {
 			return nil, false
 		}
@@ -22,27 +22,27 @@ func appendCommonMessage(output []byte, message messageType, data []byte, depth 
 	}
 	for remaining := fields.keptFields; remaining != 0; remaining &= remaining - 1 {
 		number := bits.TrailingZeros32(remaining)
-		field, extent := &schema[message][number], fields.extents[number]
-		if field.kind != messageKind {
+		field, extent := &Schema[message][number], fields.extents[number]
+		if field.Kind != MessageKind {
 			output = append(output, data[extent.start:extent.end]...)
 			continue
 		}
-		for reader := (fieldReader{data: data[:extent.end], end: int(extent.start)}); ; {
-			if field.message == keyValueMessage {
-				output, reader.end = appendScalarAttributes(output, reader.data, reader.end, data[extent.start])
+		for reader := (FieldReader{Data: data[:extent.end], End: int(extent.start)}); ; {
+			if field.Message == KeyValueMessage {
+				output, reader.End = appendScalarAttributes(output, reader.Data, reader.End, data[extent.start])
 			}
-			if reader.end == len(reader.data) {
+			if reader.End == len(reader.Data) {
 				break
 			}
 			var start int
-			output, start = beginValue(append(output, data[extent.start]))
-			if !reader.readField() {
+			output, start = BeginValue(append(output, data[extent.start]))
+			if !reader.ReadField() {
 				return nil, false
 			}
-			if output, isCommon = appendCommonMessage(output, field.message, reader.getValue(), depth); !isCommon {
+			if output, isCommon = AppendCommonMessage(output, field.Message, reader.GetValue(), depth); !isCommon {
 				return nil, false
 			}
-			output = endValue(output, start)
+			output = EndValue(output, start)
 		}
 	}
 	return output, true
@@ -57,34 +57,34 @@ type fieldExtents struct {
 
 // locateFields reports whether all fields of data are known, and those that are not messages are in normal form or
 // have their default value.
-func (f *fieldExtents) locateFields(message messageType, data []byte) bool {
-	reader, isOneOf, presentFields := fieldReader{data: data}, message == anyValueMessage, uint32(0)
-	for offset, previous := 0, uint64(0); offset < len(data); offset = reader.end {
-		if !reader.readField() {
+func (f *fieldExtents) locateFields(message MessageType, data []byte) bool {
+	reader, isOneOf, presentFields := FieldReader{Data: data}, message == AnyValueMessage, uint32(0)
+	for offset, previous := 0, uint64(0); offset < len(data); offset = reader.End {
+		if !reader.ReadField() {
 			return false
 		}
-		number := reader.tag >> 3
-		field := message.findField(number)
+		number := reader.Tag >> 3
+		field := message.FindField(number)
 		if field == nil || isOneOf && offset > 0 || !reader.hasNormalPrefix(field, offset) {
 			return false
 		}
 		extent := &f.extents[number]
 		if presentFields&(1<<number) == 0 {
 			presentFields, extent.start = presentFields|1<<number, uint32(offset)
-		} else if number != previous || !field.isRepeated {
+		} else if number != previous || !field.IsRepeated {
 			return false
 		}
-		isNormal, isDefault := classifyValue(field.kind, reader.getValue())
+		isNormal, isDefault := classifyValue(field.Kind, reader.GetValue())
 		if !isNormal {
 			return false
 		}
-		if !isDefault || isOneOf || field.isRepeated {
+		if !isDefault || isOneOf || field.IsRepeated {
 			f.keptFields |= 1 << number
 		}
-		if field.message == keyValueMessage {
-			reader.end = skipShortFields(data, reader.end, data[offset])
+		if field.Message == KeyValueMessage {
+			reader.End = skipShortFields(data, reader.End, data[offset])
 		}
-		extent.end, previous = uint32(reader.end), number
+		extent.end, previous = uint32(reader.End), number
 	}
 	return true
 }
@@ -103,32 +103,32 @@ func isShortField(data []byte, offset int, tag byte) bool {
 
 // hasNormalPrefix reports whether the current field, which starts at offset, has the wire type of field, and a
 // minimal tag and length.
-func (r *fieldReader) hasNormalPrefix(field *fieldSchema, offset int) bool {
+func (r *FieldReader) hasNormalPrefix(field *FieldSchema, offset int) bool {
 	// The tag of a known field is below 256.
-	wireType, size := protowire.Type(r.tag&7), 1+int(r.tag>>7)
+	wireType, size := protowire.Type(r.Tag&7), 1+int(r.Tag>>7)
 	if wireType == protowire.BytesType {
-		if size++; r.end-r.start >= 0x80 {
-			size += protowire.SizeVarint(uint64(r.end-r.start)) - 1
+		if size++; r.End-r.Start >= 0x80 {
+			size += protowire.SizeVarint(uint64(r.End-r.Start)) - 1
 		}
 	}
-	return wireType == field.kind.getWireType() && size == r.start-offset
+	return wireType == field.Kind.GetWireType() && size == r.Start-offset
 }
 
 // classifyValue regards every message as normal, and as different from the default.
-func classifyValue(kind fieldKind, value []byte) (isNormal, isDefault bool) {
+func classifyValue(kind FieldKind, value []byte) (isNormal, isDefault bool) {
 	switch kind {
-	case messageKind:
+	case MessageKind:
 		return true, false
-	case stringKind:
+	case StringKind:
 		return isValidUTF8(value), len(value) == 0
-	case idKind, bytesKind:
+	case IDKind, BytesKind:
 		return true, len(value) == 0
-	case fixed64Kind:
+	case Fixed64Kind:
 		return true, binary.LittleEndian.Uint64(value) == 0
 	}
 	var buffer [10]byte
-	number := decodeNumber(kind, value)
-	return string(appendNumber(buffer[:0], kind, number)) == string(value), number == 0
+	number := DecodeNumber(kind, value)
+	return string(AppendNumber(buffer[:0], kind, number)) == string(value), number == 0
 }
 
 // appendScalarAttributes appends the attributes with tag from data[offset] on, key first, while they are valid and no
@@ -138,7 +138,7 @@ func appendScalarAttributes(output, data []byte, offset int, tag byte) (extended
 	for asciiEnd := offset; isShortField(data, offset, tag); {
 		end := offset + 2 + int(data[offset+1])
 		attribute := data[offset+2 : end]
-		key, value := splitScalarAttribute(attribute)
+		key, value := SplitScalarAttribute(attribute)
 		if len(key) == 0 {
 			break
 		}
@@ -147,11 +147,11 @@ func appendScalarAttributes(output, data []byte, offset int, tag byte) (extended
 			const minPassSize = 512
 			asciiEnd = skipASCII(data[:min(offset+max(offset-start, minPassSize), len(data))], offset)
 		}
-		if (end > asciiEnd || value[0] != tagStringValue) && (!isValidUTF8(key) || !isNormalScalar(value)) {
+		if (end > asciiEnd || value[0] != TagStringValue) && (!isValidUTF8(key) || !IsNormalScalar(value)) {
 			break
 		}
 		// The attributes that start with their key are copied together.
-		if attribute[0] == tagValue {
+		if attribute[0] == TagValue {
 			output = append(output, data[len(output)-shift:offset+2]...)
 			output = append(append(output, attribute[2+len(value):]...), attribute[:2+len(value)]...)
 		}

@@ -1,4 +1,4 @@
-package otlp
+package wire
 
 import (
 	"slices"
@@ -29,14 +29,14 @@ func TestOccurrencesOfOneofMembersAreNormalizedLikeProtobuf(t *testing.T) {
 			for _, third := range members {
 				data, expected := slices.Concat(first, second, third), &commonpb.AnyValue{}
 				require.NoError(t, proto.Unmarshal(data, expected))
-				require.Equal(t, encodeValue(expected), normalForm.appendMessage(nil, anyValueMessage, data), "%v", expected)
+				require.Equal(t, encodeValue(expected), NormalForm.AppendMessage(nil, AnyValueMessage, data), "%v", expected)
 				// Two occurrences of the enclosing array make mergeInPlace handle data.
 				const tagArray, tagElement = 5<<3 | 2, 1<<3 | 2
 				unknownField := []byte{15 << 3, 1}
-				data = appendBytesField(nil, tagElement, slices.Concat(first, unknownField, second, third, unknownField))
-				data = slices.Repeat(appendBytesField(nil, tagArray, data), 2)
+				data = AppendBytesField(nil, tagElement, slices.Concat(first, unknownField, second, third, unknownField))
+				data = slices.Repeat(AppendBytesField(nil, tagArray, data), 2)
 				require.NoError(t, proto.Unmarshal(data, expected))
-				require.Equal(t, encodeValue(expected), normalForm.appendMessage(nil, anyValueMessage, data), "%v", expected)
+				require.Equal(t, encodeValue(expected), NormalForm.AppendMessage(nil, AnyValueMessage, data), "%v", expected)
 			}
 		}
 	}

@@ -1,6 +1,10 @@
-package otlp
+package stored
 
-import "slices"
+import (
+	"slices"
+
+	"flowdedup/internal/otlp/wire"
+)
 
 const (
 	// paddedPrefixSize is the size of a container's tag and of its length as a varint of five bytes.
@@ -28,14 +32,14 @@ type partBuffer struct {
 
 func (b *partBuffer) beginResource() error {
 	b.resource.size, b.scope.size = 0, 0
-	err := b.appendPrefix(tagResourceSpans)
+	err := b.appendPrefix(wire.TagResourceSpans)
 	b.resource.start, b.resource.size = len(b.data)-paddedPrefixSize, paddedPrefixSize
 	return err
 }
 
 func (b *partBuffer) beginScope() error {
 	b.scope.size = 0
-	err := b.appendPrefix(tagContainerChild)
+	err := b.appendPrefix(wire.TagContainerChild)
 	b.scope.start, b.scope.size = len(b.data)-paddedPrefixSize, paddedPrefixSize
 	return err
 }
@@ -98,11 +102,11 @@ func (b *partBuffer) ensureCapacity(size int) error {
 func (b *partBuffer) flushPart() error {
 	part := slices.Clip(b.data[:b.spansEnd])
 	if len(part) <= maxCompactedSize {
-		builder := traceBuilder{output: slices.Grow(b.compacted[:0], len(part)+attributeWindowSize)}
-		for iterator := newSpanIterator(part); iterator.readSpan(); {
-			builder.addSpan(iterator.getContext(), iterator.getSpan())
+		builder := wire.TraceBuilder{Output: slices.Grow(b.compacted[:0], len(part)+wire.AttributeWindowSize)}
+		for iterator := wire.NewSpanIterator(part); iterator.ReadSpan(); {
+			builder.AddSpan(iterator.GetContext(), iterator.GetSpan())
 		}
-		b.compacted = builder.closeContainers()
+		b.compacted = builder.CloseContainers()
 		part = b.compacted
 	}
 	err := b.visit(part)
