@@ -3,9 +3,9 @@ package materialize
 import (
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/platform/bloom"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
-	"flowdedup/internal/store/segment"
 )
 
 const (
@@ -20,11 +20,11 @@ const (
 // It is built again, without the expired IDs, when it has doubled.
 type memberFilter struct {
 	// hashes is nil until the first build ends. The filter then matches every ID.
-	hashes segment.Filter
+	hashes bloom.Filter
 	// idCount and capacity are those of next if that is not nil.
 	idCount, capacity int
 	// next is being built. It lacks the shard's additions from nextSequence to endSequence.
-	next                      segment.Filter
+	next                      bloom.Filter
 	nextSequence, endSequence uint64
 }
 
@@ -36,7 +36,7 @@ func (f *memberFilter) recordFalsePositives(snapshot *registry.Snapshot, count, 
 	}
 	if state := &snapshot.State; f.next == nil {
 		f.idCount, f.capacity = 0, 2*state.MemberCount+1
-		f.next, f.endSequence = segment.NewFilter(min(f.capacity, maxIDCount)), state.NextSequence
+		f.next, f.endSequence = bloom.NewFilter(min(f.capacity, maxIDCount)), state.NextSequence
 		f.nextSequence = snapshot.FindAddition(0)
 		for trace := range snapshot.IterateProvisionalTraces {
 			f.addID(trace.ID)
@@ -55,7 +55,7 @@ func (f *memberFilter) recordFalsePositives(snapshot *registry.Snapshot, count, 
 
 func (f *memberFilter) addID(id model.TraceID) {
 	hash := xxh3.Hash(id[:])
-	for _, hashes := range [...]segment.Filter{f.hashes, f.next} {
+	for _, hashes := range [...]bloom.Filter{f.hashes, f.next} {
 		if hashes != nil {
 			hashes.AddHash(hash)
 		}

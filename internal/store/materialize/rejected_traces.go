@@ -11,8 +11,8 @@ import (
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bloom"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/store/segment"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 	// is too far behind for that, the newest one fills up, and its false positives mark more traces.
 	maxFilterCount  = 8
 	minFilterPeriod = 10 * time.Second
-	// filterKeySize is the bytes that segment.NewFilter takes for each key.
+	// filterKeySize is the bytes that bloom.NewFilter takes for each key.
 	filterKeySize = 2
 	maxFilterSize = 16 << 20
 
@@ -40,7 +40,7 @@ type rejectionsResponse struct {
 
 // rejectionFilter has the IDs of the traces with spans that were rejected in times.
 type rejectionFilter struct {
-	segment.Filter
+	bloom.Filter
 	times    model.TimeRange
 	keyCount int
 }
@@ -76,7 +76,7 @@ func (s *Service) RecordRejectedTraces(ids []model.TraceID) {
 	now, count := s.config.Metadata.GetTime(), len(r.filters)
 	if count == 0 || count < maxFilterCount && r.filters[count-1].needsSuccessor(now, s.settings.Window) {
 		keyCount := int(min(s.config.FilterBudget/maxFilterCount, maxFilterSize) / filterKeySize)
-		r.filters = append(r.filters, rejectionFilter{Filter: segment.NewFilter(keyCount), times: model.TimeRange{From: now}})
+		r.filters = append(r.filters, rejectionFilter{Filter: bloom.NewFilter(keyCount), times: model.TimeRange{From: now}})
 	}
 	newest := &r.filters[len(r.filters)-1]
 	newest.times.To, newest.keyCount = now+1, newest.keyCount+len(ids)

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"flowdedup/internal/platform/bloom"
 	"flowdedup/internal/platform/bufferpool"
 )
 
@@ -84,7 +85,7 @@ func (b *Builder) emitPage() {
 }
 
 func (b *Builder) emitFilter() {
-	filter := NewFilter(len(b.hashes) / hashSize)
+	filter := bloom.NewFilter(len(b.hashes) / hashSize)
 	for hash := range slices.Chunk(b.hashes, hashSize) {
 		filter.AddHash(binary.LittleEndian.Uint64(hash))
 	}

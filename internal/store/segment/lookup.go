@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/platform/bloom"
 	"flowdedup/internal/platform/hashsort"
 )
 
@@ -60,7 +61,7 @@ func (s *search) visitEntries(p probe, visit EntryVisitor) (isFinal bool, err er
 		if !s.filter.coversPrefix(p.prefix) {
 			err = s.filter.loadRow(s.segment.ID, p.prefix)
 		}
-		if err != nil || !Filter(s.filter.data).MayContain(p.hash) {
+		if err != nil || !bloom.Filter(s.filter.data).MayContain(p.hash) {
 			return false, err
 		}
 	}

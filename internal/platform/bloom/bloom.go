@@ -1,4 +1,5 @@
-package segment
+// Package bloom has a Bloom filter whose bytes are part of stored formats.
+package bloom
 
 import (
 	"encoding/binary"
