@@ -18,5 +18,8 @@ Both versions ran for 230 s on the same four cores of a busy machine:
 
 With the default limit of 100, both sealed within 8 s.
 
-**Still open.** Sealing waits for kept groups, and matches are shed only once the backlog is a minute old. A shorter time would shed matches during a failover. Admission needs the cost of a
-match, or sealing a cursor of its own. This is the known issue "Kept groups".
+**Sealing still waited.** Matches were shed only once the backlog was a minute old, and that minute could hold any amount of work. A shorter time would shed matches during a failover.
+The decision was made too early: when a report is applied, the cost of a group is unknown. Matches now wait in a queue of their own. The leader admits one, waits for its group, and sizes the next batch
+from the time that took. What remains after 30 s counts as over the limit. The time is the leader's own, so a backlog after a failover sheds nothing that is cheap.
+The price is that a match is stored only after the link cursor has passed it, up to four report intervals later. Pins do not wait.
+`TestSlowKeptGroupsDelayNoSealBeyondItsDeadline` was the expected failure.

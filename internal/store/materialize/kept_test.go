@@ -153,7 +153,7 @@ func TestRuleKeepsItsLimitOfEachSecondOverAllReportsAndATraceIsStoredOnce(t *tes
 		f := startFixture(t, 1, newPipeline(1, traces))
 		f.addKeepRules(7, 100)
 		require.True(t, f.pinTrace(traces[59]))
-		for f.reported < traces[59].Start {
+		for f.reported < origin+2*bucket {
 			f.reportMatches(0b11)
 			f.RestartReplicas()
 		}
@@ -178,12 +178,15 @@ func TestMatchesCountAsOverTheLimitWhileStoringThemIsBehind(t *testing.T) {
 		f.addKeepRules(100)
 		for f.reported < origin+180_000 {
 			f.reportMatches(1)
+			time.Sleep(interval.Sub(0))
 		}
 		close(p.unblocked)
 		f.waitUntilIdle()
 		counts := f.getRuleCounts(0)
 		require.EqualValues(t, 90, counts.Matched)
-		require.InDelta(t, 31, counts.Kept, 3)
+		// The first match is kept, and those of the last two rounds of 30 s at most.
+		require.Greater(t, counts.Kept, uint64(1))
+		require.LessOrEqual(t, counts.Kept, uint64(31))
 		require.Len(t, f.readKeptGroups("0"), int(counts.Kept))
 	})
 }
@@ -216,5 +219,34 @@ func TestGroupsOfFlowsPrecedeWaitingKeptGroups(t *testing.T) {
 		for _, members := range f.readKeptGroups(registry.PinnedLabel) {
 			require.Len(t, members, 2)
 		}
+	})
+}
+
+// One trace a second matches a rule, and each shard needs 10 s for a group.
+func TestSlowKeptGroupsDelayNoSealBeyondItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastBucket = 10 * bucket
+		var traces []*trace
+		for number := range int((lastBucket + bucket) / interval) {
+			target := newTrace(1000+number, model.Time(number)*interval, 0)
+			target.copyCount = 1
+			traces = append(traces, newTrace(number, model.Time(number)*interval, 0, 1000+number), target)
+		}
+		p := newPipeline(1, traces)
+		p.chunkDelay = 10 * time.Second
+		f := startFixture(t, 1, p)
+		f.addKeepRules(1)
+		for f.reported < origin+lastBucket+bucket {
+			f.reportMatches(1)
+			time.Sleep(interval.Sub(0))
+		}
+		f.reportUntilDeadline(origin + lastBucket)
+		require.True(t, f.isSealed(origin))
+		require.True(t, f.isSealed(origin+lastBucket), "at the deadline, sealing has reached %s", f.getSealedTo())
+		f.waitUntilIdle()
+		counts, groups := f.getRuleCounts(0), f.readKeptGroups("0")
+		require.EqualValues(t, len(traces), counts.Matched)
+		require.Len(t, groups, int(counts.Kept))
+		require.NotEmpty(t, groups)
 	})
 }

@@ -28,34 +28,6 @@ func TestLargeTraceDelaysNoLaterLargeTraceOfItsShard(t *testing.T) {
 	knownissues.ExpectFailure(t, failure)
 }
 
-// One trace a second matches a rule, and each shard needs 10 s for a group.
-func TestSlowKeptGroupsDelayNoSealBeyondItsDeadline(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		const lastBucket = 10 * bucket
-		var traces []*trace
-		for number := range int((lastBucket + bucket) / interval) {
-			target := newTrace(1000+number, model.Time(number)*interval, 0)
-			target.copyCount = 1
-			traces = append(traces, newTrace(number, model.Time(number)*interval, 0, 1000+number), target)
-		}
-		p := newPipeline(1, traces)
-		p.chunkDelay = 10 * time.Second
-		f := startFixture(t, 1, p)
-		f.addKeepRules(1)
-		for f.reported < origin+lastBucket+bucket {
-			f.reportMatches(1)
-			time.Sleep(interval.Sub(0))
-		}
-		f.reportUntilDeadline(origin + lastBucket)
-		require.True(t, f.isSealed(origin))
-		if !f.isSealed(origin + lastBucket) {
-			failure = fmt.Errorf("at the deadline of the last bucket, sealing has reached %s", f.getSealedTo())
-		}
-	})
-	knownissues.ExpectFailure(t, failure)
-}
-
 func TestHubDelaysNoEarlierBucketOfItsBacklog(t *testing.T) {
 	require.NoError(t, checkBucketBeforeHubIsSealed(t, 100, 2*bucket))
 	require.NoError(t, checkBucketBeforeHubIsSealed(t, 30_000, 2*bucket))

@@ -1,11 +1,9 @@
 // Package materialize stores the traces that won a claim, and their link groups, in the registry.
 //
-// Ten independent workers run on the leader of each shard: for the claims of complete flows, for incomplete shapes, for
-// links, for kept traces, for the claims of large traces, for the shape index, for the verdicts on new flows, for
-// late marks, for merging segments and for retention.
-// The first four each use a fetcher that the node's shards share. A large group or trace therefore never delays
-// another representative. A worker keeps nothing that it cannot read from the shard, so it handles an error, or a
-// change of leader, by starting again.
+// Independent workers run on the leader of each shard (see leadShard). Those for the claims of complete flows, for
+// incomplete shapes, for links and for kept traces each use a fetcher that the node's shards share. A large group or
+// trace therefore never delays another representative. A worker keeps nothing that it cannot read from the shard, so
+// it handles an error, or a change of leader, by starting again.
 //
 // The link worker maintains this invariant: every link between a member and a window that opened
 // before the link cursor has been followed, or the member has a task in a queue. A task with anchor
@@ -201,6 +199,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, registry.CompleteClaims) })
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
 	startWorker("large", func(ctx context.Context) error { return w.runClaims(ctx, registry.LargeClaims) })
+	startWorker("matches", w.runMatches)
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
 	startWorker("shape index", w.runShapeIndex)

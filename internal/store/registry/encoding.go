@@ -35,6 +35,7 @@ const (
 	pinCommand
 	pinLateCommand
 	searchSegmentCommand
+	admitMatchesCommand
 	commandKindEnd
 )
 

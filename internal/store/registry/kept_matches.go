@@ -2,20 +2,20 @@ package registry
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
 
+	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 )
 
-// A report carries the matches of keep rules, and a shard applies a report once. So the counts are exact, and the
-// decision to keep a trace is made once, with its task in the same command.
-
-// maxKeptBacklog is the time by which storing kept traces and following their links may trail the reports. Further
-// matches would put the deadline of sealing at risk, so they count as over the limit.
-const maxKeptBacklog = time.Minute
+// A report carries the matches of keep rules, and a shard applies a report once. The matches within a rule's limit wait
+// in WaitingMatches, because the cost of their link groups is unknown. The leader admits them as fast as it finishes
+// those groups, and rejects the rest. A match is counted in the command that decides it, so the counts are exact.
 
 // ruleMatches has one rule's matches among a report's traces that opened in one second.
 type ruleMatches struct {
@@ -82,33 +82,96 @@ func (m *machine) addRuleCounts(rowKey key, matchedCount uint64, keptCount int) 
 	m.batch.Set(rowKey, appendVarints(nil, counts.Matched+matchedCount, counts.Kept+uint64(keptCount)))
 }
 
-// applyMatches counts groups, and enqueues each trace that is within the limit of one of its rules.
+// applyMatches enqueues the traces of groups that are within the limit of their rule, and counts the others.
 func (m *machine) applyMatches(groups []*ruleMatches) {
 	if len(groups) == 0 {
 		return
 	}
-	reported, heads := m.State.Progress.Reported, &m.State.QueueHeads
-	isBehind := min(heads[KeptClaims], heads[KeptRepresentatives]) < reported.Add(-maxKeptBacklog)
-	m.deleteRows(ruleSecondTable, model.TimeRange{To: reported.Truncate(time.Second)})
-	var kept []model.TraceKey
+	m.deleteRows(ruleSecondTable, model.TimeRange{To: m.State.Progress.Reported.Truncate(time.Second)})
 	for _, group := range groups {
 		secondKey := newKey(ruleSecondTable).addTime(group.Second).addInteger(group.RuleID)
 		count := min(len(group.Traces)/traceKeySize, max(group.Limit-int(m.readRuleCounts(secondKey).Kept), 0))
-		if isBehind {
-			count = 0
-		}
-		packed, prefix := decoder{data: group.Traces}, getLabelPrefix(group.Name)
-		for range count {
-			kept = append(kept, packed.readTrace())
-			m.batch.Set(prefix.addTrace(kept[len(kept)-1]), nil)
-		}
 		m.addRuleCounts(secondKey, group.MatchedCount, count)
-		m.addRuleCounts(getRuleKey(group.RuleID), group.MatchedCount, count)
+		m.addRuleCounts(getRuleKey(group.RuleID), group.MatchedCount-uint64(count), 0)
+		for traces := range slices.Chunk(group.Traces[:count*traceKeySize], maxRowMembers*traceKeySize) {
+			id := TaskID{Queue: WaitingMatches, Anchor: getOldestStart(unpackTraces(traces)), Number: m.takeTaskNumber()}
+			m.putTask(Task{ID: id}, codec.Encode(&ruleMatches{RuleID: group.RuleID, Name: group.Name, Traces: traces}))
+		}
 	}
-	slices.SortFunc(kept, model.TraceKey.Compare)
+}
+
+func unpackTraces(packed []byte) (traces []model.TraceKey) {
+	for remaining := (decoder{data: packed}); remaining.hasMore(); {
+		traces = append(traces, remaining.readTrace())
+	}
+	return traces
+}
+
+func getOldestStart(traces []model.TraceKey) model.Time {
+	oldest := noAnchor
+	for _, trace := range traces {
+		oldest = min(oldest, trace.Start)
+	}
+	return oldest
+}
+
+// admission is the body of an admitMatchesCommand. It decides the first Count matches of the tasks before Before.
+type admission struct {
+	Before     model.Time
+	Count      int
+	IsRejected bool
+}
+
+// AdmitMatches moves up to count waiting matches with anchors less than before to KeptClaims, and returns their number.
+func (s *Shard) AdmitMatches(ctx context.Context, before model.Time, count int) (int, error) {
+	command := encodeCommand(admitMatchesCommand, admission{Before: before, Count: count})
+	result, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, command)
+	return result.GrantedCount, err
+}
+
+// RejectMatches counts the waiting matches with anchors less than before as over the limit, and deletes them.
+func (s *Shard) RejectMatches(ctx context.Context, before model.Time) error {
+	command := encodeCommand(admitMatchesCommand, admission{Before: before, Count: math.MaxInt, IsRejected: true})
+	_, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, command)
+	return err
+}
+
+func (m *machine) admitMatches(body admission) (result commandResult) {
+	var ids, finished []TaskID
+	var groups []ruleMatches
+	remainingCount := body.Count
+	m.scanTasks(WaitingMatches, body.Before, func(task Task, value *decoder) bool {
+		var group ruleMatches
+		m.decodeValue(slices.Clone(value.data), &group)
+		ids, groups = append(ids, task.ID), append(groups, group)
+		remainingCount -= len(group.Traces) / traceKeySize
+		return remainingCount > 0
+	})
+	var kept []model.TraceKey
+	for index, group := range groups {
+		count := min(len(group.Traces)/traceKeySize, body.Count-result.GrantedCount)
+		admitted := unpackTraces(group.Traces[:count*traceKeySize])
+		if body.IsRejected {
+			admitted = nil
+		}
+		for _, trace := range admitted {
+			m.batch.Set(getLabelPrefix(group.Name).addTrace(trace), nil)
+		}
+		m.addRuleCounts(getRuleKey(group.RuleID), uint64(count), len(admitted))
+		kept, result.GrantedCount = append(kept, admitted...), result.GrantedCount+count
+		group.Traces = group.Traces[count*traceKeySize:]
+		if len(group.Traces) == 0 {
+			finished = append(finished, ids[index])
+		} else {
+			m.putTask(Task{ID: ids[index]}, codec.Encode(&group))
+		}
+	}
+	m.deleteTasks(finished)
 	if len(kept) > 0 {
-		m.enqueueKeptTraces(kept[0].Start, slices.Compact(kept))
+		slices.SortFunc(kept, model.TraceKey.Compare)
+		m.enqueueKeptTraces(ids[0].Anchor, slices.Compact(kept))
 	}
+	return result
 }
 
 var getRuleCountsMethod = newReadMethod[[]uint64, []RuleCounts]("registry.GetRuleCounts")

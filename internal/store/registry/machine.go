@@ -96,6 +96,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.applyJudgement)
 	case searchSegmentCommand:
 		result = applyBody(m, body, m.addSearchSegment)
+	case admitMatchesCommand:
+		result = applyBody(m, body, m.admitMatches)
 	case pinCommand:
 		result = applyBody(m, body, m.pinTrace)
 	case pinLateCommand:

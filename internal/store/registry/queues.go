@@ -25,6 +25,7 @@ const (
 	LargeRepresentatives
 	KeptClaims // the traces that pins and keep rules have claimed
 	KeptRepresentatives
+	WaitingMatches // matches of keep rules, as a ruleMatches in place of members, until Shard.AdmitMatches
 	queueCount
 )
 
