@@ -44,7 +44,8 @@ type nodeFlags struct {
 	MemoryBudget byteCount `placeholder:"SIZE" help:"Memory per node. Default: 75% of the machine or container."`
 	DiskBudget   byteCount `placeholder:"SIZE" help:"Disk space per node. Default: 90% of the file system."`
 	logFlags
-	Pprof bool `help:"Serve /debug/pprof/ on the API address of a node without credentials."`
+	AuditLog string `placeholder:"FILE" help:"Append a JSON line to FILE for each change and each read of spans."`
+	Pprof    bool   `help:"Serve /debug/pprof/ on the API address of a node without credentials."`
 }
 
 func (f *nodeFlags) getSettings() model.Settings {

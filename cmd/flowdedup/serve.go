@@ -178,6 +178,9 @@ func (c *serveCommand) buildNodeConfig(logger *slog.Logger) (node.Config, error)
 			Directory: c.Credentials, Logger: config.Logger, Metrics: config.Metrics,
 		})
 	}
+	if err == nil {
+		config.AuditLog, err = c.openAuditLog()
+	}
 	if err == nil && config.MemoryBudget == 0 {
 		config.MemoryBudget, err = resources.GetMemoryBudget(c.ColocatedNodes)
 	}

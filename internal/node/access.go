@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/security"
+	"flowdedup/internal/query/audit"
 )
 
 // The methods of this file apply Config.Guard, which is nil on a node without credentials.
@@ -32,6 +33,14 @@ func (n *Node) requireRight(right credential.Right, handler http.Handler) http.H
 		return handler
 	}
 	return n.Guard.RequireRight(right, handler)
+}
+
+func (n *Node) newAuditLog() *audit.Log {
+	log := &audit.Log{Node: n.ID, Logger: n.Logger, File: n.AuditLog}
+	if n.Guard != nil {
+		log.GetClientName = n.Guard.GetClientName
+	}
+	return log
 }
 
 func (n *Node) authorizeIngest(authorization string, state *tls.ConnectionState, grant *security.Grant) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io"
 	"log/slog"
 	"time"
 
@@ -56,6 +57,8 @@ type Config struct {
 	ExportHeaders  map[string]string
 	// ArchiveRetention applies if Host has an archive. Zero selects the default.
 	ArchiveRetention time.Duration
+	// AuditLog is described in audit.Log.File.
+	AuditLog io.Writer
 
 	Logger  *slog.Logger
 	Metrics *prometheus.Registry

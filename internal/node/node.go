@@ -139,6 +139,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	n.reads = readbudget.New(n.MemoryBudget/readMemoryDivisor, n.Metrics)
 	n.queries = query.New(query.Config{
 		Metadata: n.metadata, Budget: n.reads, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		Audit: n.newAuditLog(),
 	})
 	records.RegisterRoutes(n.queries)
 	analysis.RegisterRoutes(n.queries)

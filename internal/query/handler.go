@@ -35,6 +35,7 @@ import (
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/audit"
 	"flowdedup/internal/query/ui"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/stream"
@@ -62,6 +63,8 @@ type Config struct {
 	Gate     *priority.Gate
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
+	// Audit may be nil.
+	Audit *audit.Log
 }
 
 // Clients holds the dependencies that exist once the node has joined.
@@ -126,9 +129,24 @@ type Route func(request *http.Request, output *ResponseStream) error
 
 // HandleRoute serves the requests that match pattern, which has the syntax of http.ServeMux.
 func (h *Handler) HandleRoute(pattern string, serve Route) {
+	if h.config.Audit != nil {
+		serve = h.addAudit(serve)
+	}
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		h.serveRoute(writer, request, serve)
 	})
+}
+
+func (h *Handler) addAudit(serve Route) Route {
+	return func(request *http.Request, output *ResponseStream) error {
+		recordStatus, err := h.config.Audit.RecordRequest(request)
+		if err != nil {
+			return NewError(http.StatusServiceUnavailable, "%v", err)
+		}
+		err = serve(request, output)
+		recordStatus(GetStatusCode(err))
+		return err
+	}
 }
 
 func serveOpenAPI(_ *http.Request, output *ResponseStream) error {

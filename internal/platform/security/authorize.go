@@ -77,11 +77,38 @@ func (g *Guard) Authorize(
 
 // getTokenRights compares hashes, so its duration reveals nothing about a valid token.
 func (s *snapshot) getTokenRights(authorization string) (rights []credential.Right, isKnown bool) {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	if token = strings.TrimSpace(token); token != "" && strings.EqualFold(scheme, "Bearer") {
+	if token := parseBearerToken(authorization); token != "" {
 		rights, isKnown = s.tokenRights[credential.HashToken(token)]
 	}
 	return rights, isKnown
+}
+
+// parseBearerToken returns "" for another scheme.
+func parseBearerToken(authorization string) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// getAuthorization also accepts a token as the password of Basic authentication, for which browsers prompt.
+func getAuthorization(request *http.Request) string {
+	if _, password, isBasic := request.BasicAuth(); isBasic {
+		return "Bearer " + password
+	}
+	return request.Header.Get("Authorization")
+}
+
+// GetClientName returns the names under which the clients file has the token and the certificate of request, separated
+// by commas.
+func (g *Guard) GetClientName(request *http.Request) string {
+	current := g.current.Load()
+	names := current.tokenClients[credential.HashToken(parseBearerToken(getAuthorization(request)))]
+	if _, isKnown := current.getSubjectRights(request.TLS); isKnown {
+		names = slices.Concat(names, current.subjectClients[request.TLS.PeerCertificates[0].Subject.CommonName])
+	}
+	return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ",")
 }
 
 func (s *snapshot) getSubjectRights(state *tls.ConnectionState) (rights []credential.Right, isKnown bool) {
@@ -91,15 +118,10 @@ func (s *snapshot) getSubjectRights(state *tls.ConnectionState) (rights []creden
 	return rights, isKnown
 }
 
-// RequireRight passes only the requests with right to next. It also accepts a token as the password of Basic
-// authentication, for which browsers prompt.
+// RequireRight passes only the requests with right to next.
 func (g *Guard) RequireRight(right credential.Right, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		authorization := request.Header.Get("Authorization")
-		if _, password, ok := request.BasicAuth(); ok {
-			authorization = "Bearer " + password
-		}
-		switch err := g.Authorize(right, authorization, request.TLS, new(Grant)); status.Code(err) {
+		switch err := g.Authorize(right, getAuthorization(request), request.TLS, new(Grant)); status.Code(err) {
 		case codes.OK:
 			next.ServeHTTP(writer, request)
 		case codes.PermissionDenied:

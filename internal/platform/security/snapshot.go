@@ -21,6 +21,9 @@ type snapshot struct {
 	pool              *x509.CertPool
 	tokenRights       map[credential.TokenHash][]credential.Right
 	subjectRights     map[string][]credential.Right
+	// tokenClients and subjectClients have the names of the clients, in ascending order.
+	tokenClients   map[credential.TokenHash][]string
+	subjectClients map[string][]string
 	// generation changes with the authorities and the rights, which ends every Grant.
 	generation uint64
 }
@@ -41,13 +44,17 @@ func readSnapshot(directory string) (*snapshot, error) {
 	}
 	s := &snapshot{
 		tokenRights: map[credential.TokenHash][]credential.Right{}, subjectRights: map[string][]credential.Right{},
+		tokenClients: map[credential.TokenHash][]string{}, subjectClients: map[string][]string{},
 	}
-	for _, client := range clients {
+	for _, name := range slices.Sorted(maps.Keys(clients)) {
+		client := clients[name]
 		if client.TokenHash != nil {
 			s.tokenRights[*client.TokenHash] = append(s.tokenRights[*client.TokenHash], client.Rights...)
+			s.tokenClients[*client.TokenHash] = append(s.tokenClients[*client.TokenHash], name)
 		}
 		if client.CommonName != "" {
 			s.subjectRights[client.CommonName] = append(s.subjectRights[client.CommonName], client.Rights...)
+			s.subjectClients[client.CommonName] = append(s.subjectClients[client.CommonName], name)
 		}
 	}
 	s.authorities, s.pool, err = credential.ReadAuthorities(filepath.Join(directory, credential.AuthoritiesFile))
