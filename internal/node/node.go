@@ -144,7 +144,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	records.RegisterRoutes(n.queries)
 	analysis.RegisterRoutes(n.queries)
 	search.RegisterRoutes(n.queries)
-	metrics.RegisterRoutes(n.queries)
+	metrics.RegisterRoutes(n.queries, n.metadata.Bootstrap.GetIncarnationID)
 	jaeger.RegisterRoutes(n.queries)
 	tempo.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{

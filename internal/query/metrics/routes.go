@@ -6,8 +6,12 @@ package metrics
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/platform/model"
@@ -16,11 +20,14 @@ import (
 )
 
 // reader is the state of one request.
-type reader struct{ query.Request }
+type reader struct {
+	query.Request
+	incarnationID uint64
+}
 
 // RegisterRoutes adds the routes of this package to handler.
-func RegisterRoutes(handler *query.Handler) {
-	newReader := func(request query.Request) *reader { return &reader{request} }
+func RegisterRoutes(handler *query.Handler, getIncarnationID func() uint64) {
+	newReader := func(request query.Request) *reader { return &reader{request, getIncarnationID()} }
 	router := query.ReadRouter[reader]{Handler: handler, NewReader: newReader}
 	router.HandleStream("GET /metrics/traffic", (*reader).streamTraffic)
 	router.HandleJSON("GET /api/v1/traffic", (*reader).getTraffic)
@@ -42,6 +49,8 @@ type seriesSet struct {
 	pages []counters.Page
 	// others has the sums for model.OtherServices, the only service that occurs in several shards.
 	others map[traffic.Series]*counters.Entry
+	// losses has a line for each counters.Page.LossTime of a shard that is not zero.
+	losses []string
 }
 
 func (r *reader) readSeries(ctx context.Context) (*seriesSet, error) {
@@ -51,8 +60,21 @@ func (r *reader) readSeries(ctx context.Context) (*seriesSet, error) {
 			return err
 		}
 		set.pages = append(set.pages, page)
+		if page.LossTime != 0 {
+			set.losses = append(set.losses, fmt.Sprintln(page.Shard, page.LossTime))
+		}
 		return page.VisitEntries(set.addOtherService)
 	})
+}
+
+// formatGeneration returns the value of the label generation, which is empty until a restore or a loss. Each of those
+// can lower counters, which Prometheus would take for a reset to zero and a huge increase. So it starts new series.
+func (r *reader) formatGeneration(set *seriesSet) string {
+	if len(set.losses) == 0 && r.incarnationID == r.State.ClusterID {
+		return ""
+	}
+	losses := slices.Compact(slices.Sorted(slices.Values(set.losses)))
+	return fmt.Sprintf("%08x", uint32(xxh3.HashStringSeed(strings.Join(losses, ""), r.incarnationID)))
 }
 
 func (s *seriesSet) addOtherService(entry *counters.Entry) error {

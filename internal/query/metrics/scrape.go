@@ -59,7 +59,10 @@ func (r *reader) streamTraffic(ctx context.Context, output *query.ResponseStream
 	}
 	format := expfmt.NegotiateAccept(r.Parameters.GetHeader(),
 		expfmt.NewFormat(expfmt.TypeTextPlain), expfmt.NewFormat(expfmt.TypeOpenMetrics))
-	writer := &textWriter{ResponseStream: output, isOpenMetrics: format.FormatType() == expfmt.TypeOpenMetrics}
+	writer := &textWriter{
+		ResponseStream: output, isOpenMetrics: format.FormatType() == expfmt.TypeOpenMetrics,
+		generation: r.formatGeneration(set),
+	}
 	if writer.isOpenMetrics {
 		writer.exemplars, err = r.readExemplars(ctx)
 		if err != nil {
@@ -79,6 +82,7 @@ func (r *reader) streamTraffic(ctx context.Context, output *query.ResponseStream
 type textWriter struct {
 	*query.ResponseStream
 	isOpenMetrics bool
+	generation    string
 	exemplars     map[traffic.Key]*binExemplars
 	// labels has those of the current series, after the opening brace.
 	labels []byte
@@ -137,14 +141,17 @@ func (w *textWriter) setLabels(series *traffic.Series) {
 	if series.Kind == traffic.Edge {
 		w.addLabel(`{client="`, series.Name)
 		w.addLabel(`,server="`, series.Service)
-		return
+	} else {
+		w.addLabel(`{service="`, series.Service)
+		w.addLabel(`,span_name="`, series.Name)
+		w.addLabel(`,span_kind="`, tracepb.Span_SpanKind_name[series.Class.GetKind()])
+		w.addLabel(`,status_code="`, tracepb.Status_StatusCode_name[series.Class.GetStatusCode()])
 	}
-	w.addLabel(`{service="`, series.Service)
-	w.addLabel(`,span_name="`, series.Name)
-	w.addLabel(`,span_kind="`, tracepb.Span_SpanKind_name[series.Class.GetKind()])
-	w.addLabel(`,status_code="`, tracepb.Status_StatusCode_name[series.Class.GetStatusCode()])
 	if series.Kind == traffic.LateOperation {
 		w.addLabel(`,late="`, "true")
+	}
+	if w.generation != "" {
+		w.addLabel(`,generation="`, w.generation)
 	}
 }
 

@@ -123,8 +123,10 @@ type Page struct {
 	Entries []byte
 	// Next is the start of the next page's range, or zero.
 	Next uint64
-	// CountedTo is for the caller of ReadPage: the window start before which the entries have all spans.
-	CountedTo model.Time
+	// The caller of ReadPage sets the other fields. CountedTo is the window start before which the entries have all
+	// spans, and LossTime the last time at which Shard may have lost counts.
+	Shard               model.Shard
+	CountedTo, LossTime model.Time
 }
 
 // ReadPage returns the page whose range starts at from. It fails if the counters lack a row before rowEnd.

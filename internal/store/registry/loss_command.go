@@ -19,10 +19,11 @@ func (m shardMachine) BuildLossCommand() []byte {
 	cluster := m.owner.view.GetState()
 	// No report before cluster.Cursor is repeated, so applyReport marks those buckets.
 	start := m.settings.GetBucket(max(state.Progress.Reported, cluster.Cursor)).From
-	end := max(m.owner.view.GetTime(), cluster.Time).Add(-m.settings.Window)
-	var body update
+	now := max(m.owner.view.GetTime(), cluster.Time)
+	end := now.Add(-m.settings.Window)
+	body := update{LossTime: max(now, state.LossTime+1)}
 	if !cluster.AllowsFormat(model.FormatVersion6) {
-		body.LossyBuckets = listVersion5LossyBuckets(start, end, m.settings)
+		body.LossTime, body.LossyBuckets = 0, listVersion5LossyBuckets(start, end, m.settings)
 	} else if start < end {
 		body.LossyRange = &model.TimeRange{From: start, To: m.settings.GetBucket(end - 1).To}
 	}

@@ -63,7 +63,7 @@ func (s *Snapshot) listTraffic(from uint64) counters.Page {
 	if !isCurrent {
 		s.recordError(errStaleSnapshot)
 	}
-	page.CountedTo = s.State.Progress.Reported
+	page.Shard, page.CountedTo, page.LossTime = s.machine.shard, s.State.Progress.Reported, s.State.LossTime
 	return page
 }
 

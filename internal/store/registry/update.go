@@ -64,6 +64,8 @@ type update struct {
 	ExtendedFlows []RecordKey `cbor:",omitempty"`
 	// LossyRange is added to ShardState.LossyRanges. It needs model.FormatVersion6.
 	LossyRange *model.TimeRange `cbor:",omitempty"`
+	// LossTime raises ShardState.LossTime. It needs model.FormatVersion6.
+	LossTime model.Time `cbor:",omitempty"`
 	Outcome
 }
 
@@ -127,6 +129,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 	if body.LossyRange != nil {
 		m.addLossyRange(*body.LossyRange)
 	}
+	m.State.LossTime = max(m.State.LossTime, body.LossTime)
 	m.enqueueClaims(body.Claims)
 	m.deleteTasks(body.Finished)
 	if body.Links != nil {
