@@ -60,15 +60,13 @@ func ResolveSettings(specified model.Settings, nodeCount int) (model.Settings, e
 	settings.Bucket = cmp.Or(settings.Bucket, defaultBucket)
 	settings.Lookback = cmp.Or(settings.Lookback, defaultLookback)
 
-	epochLength, reportInterval := model.MaxEpochLength, defaultReportInterval
+	reportInterval := defaultReportInterval
 	if nodeCount < LargeClusterSize {
 		reportInterval = min(settings.Window/2, settings.Bucket/5).Truncate(time.Second)
 		reportInterval = Clamp(reportInterval, time.Second, defaultReportInterval)
-		if reportInterval < 4*time.Second {
-			epochLength = 250 * time.Millisecond
-		}
 	}
-	settings.EpochLength = cmp.Or(settings.EpochLength, epochLength)
+	// Each epoch costs files, peer calls, a metadata version and a pass over every partition (journal/pipeline-cost.md).
+	settings.EpochLength = cmp.Or(settings.EpochLength, min(reportInterval/2, model.MaxEpochLength))
 	settings.ReportInterval = cmp.Or(settings.ReportInterval, reportInterval)
 
 	roundedNodeCount := 1 << bits.Len(uint(max(nodeCount, 1)-1))

@@ -20,7 +20,7 @@ func TestResolveSettings(t *testing.T) {
 		nodeCount, partitionCount, shardCount int
 	}{
 		{model.Settings{}, time.Second, 5 * time.Second, 3, 256, 16},
-		{short, 250 * time.Millisecond, time.Second, 5, 256, 16},
+		{short, 500 * time.Millisecond, time.Second, 5, 256, 16},
 		{model.Settings{}, time.Second, 5 * time.Second, 32, 512, 16},
 		{short, time.Second, 5 * time.Second, 200, 1024, 16},
 		{model.Settings{}, time.Second, 5 * time.Second, 1000, 2048, 64},
