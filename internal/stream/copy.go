@@ -69,7 +69,7 @@ func (s *Service) readFromAnyCopy(
 ) ([]byte, error) {
 	s.yieldBeforeCopy(ctx, request)
 	state, failure := s.config.Catalog.GetState(), error(lostDataError{request.Offset})
-	for _, source := range s.rankCopies(state, stream) {
+	for _, source := range s.rankCopies(state, stream, false) {
 		if isOptional && s.failedHolders.hasFailedWithin(source.Node, failurePenalty) {
 			failure = fmt.Errorf("holder %s failed recently", source.Node)
 			continue

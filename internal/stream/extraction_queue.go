@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 
@@ -11,6 +10,9 @@ import (
 // extractionSize is the size in bytes of the ranges into which extractions divide a log. With the end of its last
 // record, a range usually fits in a pooled buffer of 512 KiB.
 const extractionSize = 448 << 10
+
+// maxRunningExtractions covers the latency of the disk. The Gate limits their CPU time.
+const maxRunningExtractions = 8
 
 // rangeKey identifies the records that start in one range of a log.
 type rangeKey struct {
@@ -75,8 +77,7 @@ type extractionQueue struct {
 }
 
 func newExtractionQueue() *extractionQueue {
-	slotCount := min(max(runtime.GOMAXPROCS(0)/2, 2), 8)
-	return &extractionQueue{slots: make(chan struct{}, slotCount), waiting: map[rangeKey]*extraction{}}
+	return &extractionQueue{slots: make(chan struct{}, maxRunningExtractions), waiting: map[rangeKey]*extraction{}}
 }
 
 func (q *extractionQueue) addSubscription(key rangeKey, directory *epochlog.Directory, added subscription) *extraction {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
@@ -97,6 +98,7 @@ func (s *Service) fetchFragments(
 
 func (s *Service) runFragmentRead(ctx context.Context, read *fragmentRead) error {
 	read.transport = s.config.Transport
+	read.holders.slowHolders = &s.slowHolders
 	// A stream that this node's metadata does not have yet must not be taken for a lost one.
 	isBehind := func(state *state.State) bool { return state.LastStreamID < read.lastStreamID }
 	s.repeatOnChange(ctx, maxReadRetryDelay, isBehind)
@@ -132,6 +134,7 @@ type fragmentRead struct {
 	isForClient bool
 	isCompact   bool
 	isTooLarge  atomic.Bool
+	holders     holderComparison
 
 	mutex   sync.Mutex
 	buffers [][]byte
@@ -193,10 +196,16 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, peer transport.Peer, 
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
 		for isPartial := true; isPartial && len(chunk) > 0 && !r.isTooLarge.Load(); {
 			var err error
-			if isPartial, err = r.readFragments(ctx, peer, chunk, &remainingSize); err != nil {
+			startTime, requestedCount := time.Now(), len(chunk)
+			isPartial, err = r.readFragments(ctx, peer, chunk, &remainingSize)
+			if err != nil {
 				return err
 			}
 			chunk = slices.DeleteFunc(chunk, func(fragment pendingFragment) bool { return *fragment.result != nil })
+			isSlow := r.holders.addCall(peer.Node, requestedCount-len(chunk), time.Since(startTime))
+			if isSlow {
+				return nil // The next round takes the remaining fragments from another copy.
+			}
 		}
 	}
 	return nil

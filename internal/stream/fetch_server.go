@@ -21,8 +21,9 @@ const (
 	gatherDivisor    = 20
 	// extractionsPerCall is the number of ranges that one call reads in parallel.
 	extractionsPerCall = 4
-	// After maxExtractionTime a call returns what it has, which bounds the work that a failed call repeats.
-	maxExtractionTime = minReadTimeout / 3
+	// A call reads directories for maxExtractionTime, and then logs for as long. It returns what it has, so that its
+	// reader can turn to a faster copy.
+	maxExtractionTime = time.Second
 	// responsePartSize is the usual size of the buffers in which a call collects its fragments.
 	responsePartSize = 256 << 10
 )
@@ -42,9 +43,11 @@ type extractCall struct {
 	extractions []*extraction
 	// nextIndex is that of the first extraction that no worker of this call has tried to start.
 	nextIndex atomic.Int64
-	// The call takes no further fragment once it has sizeLimit bytes, or has any after deadline.
+	// The call takes no further fragment once it has sizeLimit bytes, or has any once isExpired is true.
 	sizeLimit int
-	deadline  time.Time
+	isExpired atomic.Bool
+	// hasOmittedKeys is true if there was no time to subscribe to all keys.
+	hasOmittedKeys bool
 
 	// consumer, unless nil, gets each fragment instead of parts.
 	consumer fragmentConsumer
@@ -79,23 +82,23 @@ func (c *extractCall) addFragment(index int, fragment []byte) bool {
 func (c *extractCall) isFull() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.size >= c.sizeLimit || c.size > 0 && time.Now().After(c.deadline)
+	return c.size >= c.sizeLimit || c.size > 0 && c.isExpired.Load()
 }
+
+// isPartial is extractResponse.IsPartial, once extractFragments has returned.
+func (c *extractCall) isPartial() bool { return c.isFull() || c.hasOmittedKeys && c.size > 0 }
 
 func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*extractResponse, error) {
 	keys, err := decodeFragmentKeys(request.Data)
 	if err != nil {
 		return nil, err
 	}
-	call := &extractCall{
-		keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, deadline: time.Now().Add(maxExtractionTime),
-		isCompact: request.IsCompact,
-	}
+	call := &extractCall{keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, isCompact: request.IsCompact}
 	s.extractFragments(ctx, call, !request.IsForClient)
 	if call.size > request.MaxSize {
 		return &extractResponse{IsTooLarge: true}, nil
 	}
-	response := &extractResponse{IsPartial: call.isFull(), TableSize: call.tableSize}
+	response := &extractResponse{IsPartial: call.isPartial(), TableSize: call.tableSize}
 	response.Parts = call.parts
 	if call.tableSize > 0 {
 		response.Parts = append(response.Parts, call.table.GetData()[:call.tableSize])
@@ -105,7 +108,12 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 
 // enqueueExtractions subscribes call to each of its requests, except in the epochs whose index this node lacks.
 func (s *Service) enqueueExtractions(call *extractCall) (requestCount int) {
+	startTime := time.Now()
 	for from, to := 0, 0; from < len(call.keys); from = to {
+		call.hasOmittedKeys = len(call.extractions) > 0 && time.Since(startTime) > maxExtractionTime
+		if call.hasOmittedKeys {
+			break
+		}
 		epoch := epochlog.Key{Stream: call.keys[from].Stream, Epoch: call.keys[from].Epoch}
 		for ; to < len(call.keys) && call.keys[to].Stream == epoch.Stream && call.keys[to].Epoch == epoch.Epoch; to++ {
 			if to == from || call.keys[to].Ordinal != call.keys[to-1].Ordinal {
@@ -148,6 +156,8 @@ func (s *Service) extractFragments(ctx context.Context, call *extractCall, mayWa
 	if requestCount := s.enqueueExtractions(call); requestCount >= minGatherRecords && mayWait {
 		_ = host.Sleep(ctx, s.config.Catalog.GetState().Settings.ReportInterval/gatherDivisor)
 	}
+	expiry := time.AfterFunc(maxExtractionTime, func() { call.isExpired.Store(true) })
+	defer expiry.Stop()
 	var workers sync.WaitGroup
 	for range min(len(call.extractions), extractionsPerCall) {
 		workers.Go(func() { s.runExtractions(ctx, call) })

@@ -67,8 +67,9 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 			}
 		}
 		streamsByHolder := map[model.NodeID][]model.StreamID{}
+		_, readsFragments := read.(*fragmentRead)
 		for _, stream := range pending {
-			if copies := s.rankCopies(state, stream); len(copies) > 0 {
+			if copies := s.rankCopies(state, stream, readsFragments); len(copies) > 0 {
 				// The first round's failure has already moved an unreachable holder to the end.
 				holder := copies[max(round-1, 0)%len(copies)].Node
 				streamsByHolder[holder] = append(streamsByHolder[holder], stream.ID)
@@ -91,9 +92,11 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 }
 
 // rankCopies returns the stream's copies with the holder of its tail first, and those on unreachable nodes last.
-func (s *Service) rankCopies(current *state.State, stream *state.Stream) []state.Copy {
+// avoidsSlowHolders suits the reads that cost both copies the same. Only the writer has the summaries in memory.
+func (s *Service) rankCopies(current *state.State, stream *state.Stream, avoidsSlowHolders bool) []state.Copy {
 	copies := moveToEnd(stream.Copies, func(listed state.Copy) bool {
-		return stream.Tail != nil && listed.Node != stream.Tail.Holder
+		return stream.Tail != nil && listed.Node != stream.Tail.Holder ||
+			avoidsSlowHolders && s.slowHolders.hasFailedWithin(listed.Node, failurePenalty)
 	})
 	copies = moveToEnd(copies, func(listed state.Copy) bool {
 		return s.failedHolders.hasFailedWithin(listed.Node, failurePenalty)

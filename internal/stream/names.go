@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -166,7 +165,7 @@ func (s *Service) handleReadNames(ctx context.Context, request *readNamesRequest
 		return nil, err
 	}
 	read := &nameRead{cache: s.getNameCache(), rules: &request.Rules, logger: s.config.Logger}
-	call := &extractCall{sizeLimit: math.MaxInt, deadline: time.Now().Add(maxExtractionTime), consumer: read}
+	call := &extractCall{sizeLimit: math.MaxInt, consumer: read}
 	// callIndexes has the index in call.keys of each of keys whose subject is missing.
 	callIndexes, sorted := make([]int, len(keys)), slices.Clone(subjects)
 	for from, to := 0, 0; from < len(keys); from = to {
@@ -186,7 +185,7 @@ func (s *Service) handleReadNames(ctx context.Context, request *readNamesRequest
 			answers.addFragment(index, names)
 		}
 	}
-	response := &extractResponse{IsPartial: call.isFull() || answers.size >= answers.sizeLimit}
+	response := &extractResponse{IsPartial: call.isPartial() || answers.size >= answers.sizeLimit}
 	response.Parts = answers.parts
 	return response, nil
 }

@@ -113,6 +113,8 @@ type Service struct {
 	cells          cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.
 	failedHolders failureLog
+	// slowHolders holds those that a holderComparison has recently marked.
+	slowHolders failureLog
 
 	// tasks counts the goroutines that Run waits for.
 	tasks sync.WaitGroup

@@ -56,3 +56,28 @@ func TestReadLatencyFallsAfterRecoveryWithoutReaders(t *testing.T) {
 		require.Less(t, c.writer.service.GetStatus().ReadLatency, state.SuspectDiskLatency)
 	})
 }
+
+func TestFetchTurnsFromASlowHolderToTheOtherCopy(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		slowHolder := c.writer
+		for range 40 {
+			time.Sleep(c.metadata.GetState().Settings.EpochLength)
+			for _, c.writer = range []*testNode{slowHolder, c.follower, c.standby} {
+				require.NoError(t, c.appendRequest())
+			}
+		}
+		locations := c.requireAcknowledgedSummaries(c.standby)
+		slowHolder.SetReadLatency(300 * time.Millisecond)
+		// The holder alone would need over 15 s. The second read does not ask it.
+		for _, maxDuration := range []time.Duration{3 * time.Second, time.Second} {
+			startTime := time.Now()
+			traces, err := c.standby.service.FetchTraces(t.Context(), locations, maxFetchSize)
+			require.NoError(t, err)
+			require.Less(t, time.Since(startTime), maxDuration, "virtual time")
+			require.Len(t, traces, 120)
+			for _, trace := range traces {
+				require.False(t, trace.IsLost)
+			}
+		}
+	})
+}
