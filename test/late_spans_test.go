@@ -5,15 +5,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
 )
@@ -240,4 +243,34 @@ func TestLateSpansOfManyServicesDoNotStallDecisions(t *testing.T) {
 	}
 	cluster.WaitUntilSealed(arrival)
 	require.Len(t, runJSONInspection[api.LateReport](t, cluster, "late").Services, len(requests)*serviceCount)
+}
+
+// The cursor stands still while a node is paused, and then advances by more than a window.
+func TestReadOfLateSpansSurvivesAReleaseBetweenItsLookups(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		settings := model.Settings{Window: time.Second, Bucket: 2 * time.Second, Lookback: 3 * time.Second, ShardCount: 2}
+		cluster := simcluster.New(t, settings)
+		cluster.StartNodes()
+		cluster.WaitUntilReady()
+		time.Sleep(10 * time.Second)
+		cluster.Machines[0].SetLink(simhost.Link{Delay: 20 * time.Millisecond})
+		end := time.Now().Add(12 * time.Second)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for number := range 8 {
+			readers.Go(func() {
+				for time.Now().Before(end) {
+					_, err := cluster.Client.GetLateSpans(t.Context(), harness.NewTraceID(number), nil)
+					assert.NoError(t, err)
+				}
+			})
+		}
+		for range 3 {
+			cluster.Machines[2].SetPaused(true)
+			time.Sleep(1400 * time.Millisecond)
+			cluster.Machines[2].SetPaused(false)
+			time.Sleep(2 * time.Second)
+		}
+	})
 }

@@ -21,7 +21,7 @@ answer from its own log. It detected a planted count and a planted missing span.
 | A bad URL names its cause | 11 URLs | Holds |
 
 - While the archive cannot be read, a trace that waits for its upload beyond the lookback gets 503. The manual said that it stays readable, and was corrected.
-- One of about 5,000 reads of late spans got a 503 in a healthy cluster: "lookup range is below the release watermark". `locateLateSpans` leaves a margin of one window, here 3 s, for a release during the read. Not fixed.
+- One of about 5,000 reads of late spans got a 503 in a healthy cluster: "lookup range is below the release watermark". `locateLateSpans` leaves a margin of one window, here 3 s, for a release during the read. The read is now repeated (`TestReadOfLateSpansSurvivesAReleaseBetweenItsLookups`).
 - A late span that a pause delayed beyond `window` plus `lookback` opened a new window and counted in it, as specified.
 
 Not checked: S3, a slow or full archive, expiry, agents, gRPC, partitions of the network, more than three nodes, high rates, the expiry of idle series, alerts and `surges`.

@@ -92,11 +92,21 @@ func ReadLateSpans(
 	if err := r.State.RequireFormat(model.FormatVersion6, "reading late spans"); err != nil {
 		return spans, covered, query.NewError(http.StatusBadRequest, "%v", err)
 	}
-	late, covered, err := locateLateSpans(ctx, r, id, arrivals, maxLag)
-	if err == nil && len(late.Positions) > 0 {
-		spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, late.Positions, late.SpanCount, true})
+	for {
+		late, covered, err := locateLateSpans(ctx, r, id, arrivals, maxLag)
+		if err == nil && len(late.Positions) > 0 {
+			spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, late.Positions, late.SpanCount, true})
+		}
+		if !errors.Is(err, assembly.ErrReleased) {
+			return spans, covered, err
+		}
+		// The lookback has moved during the read.
+		current, err := r.Metadata.FetchState(ctx)
+		if err != nil {
+			return spans, covered, err
+		}
+		r.State = current
 	}
-	return spans, covered, err
 }
 
 // locateLateSpans asks the owner for the recent part of arrivals, and the archive for the rest. covered starts after
