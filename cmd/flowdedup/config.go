@@ -39,6 +39,8 @@ type configSetCommand struct {
 	TagKeys               *string       `placeholder:"A,B" help:"Attributes that are part of flow identity; '' for none."`
 	MaxSiblingCount       *siblingCount `placeholder:"N" help:"Equal sibling subtrees that count; 0 for all."`
 	DurationThresholds    *durationList `placeholder:"1s,10s" help:"Durations that divide flows into bands; '' for none."`
+	Mask                  *string       `placeholder:"MODE" help:"What the nodes mask: card-numbers or none."`
+	MaskExemptKeys        *string       `placeholder:"A,B" help:"Attributes that the nodes never mask; '' for none."`
 	Yes                   bool          `help:"Shorten the retention without asking."`
 }
 
@@ -50,6 +52,7 @@ func (c *configSetCommand) Run(ctx context.Context) error {
 	}
 	return changeConfig(ctx, &c.apiFlags, api.ConfigChange{
 		Retention: c.Retention, MaxGroupTraces: c.MaxGroupTraces, MaxBucketLinkedTraces: c.MaxBucketLinkedTraces,
+		Mask: c.Mask, MaskExemptKeys: parseList(c.MaskExemptKeys),
 		TagKeys: parseList(c.TagKeys), MaxSiblingCount: (*int)(c.MaxSiblingCount),
 		DurationThresholds: api.ConvertDurations[api.Duration](c.DurationThresholds.getThresholds()),
 	})

@@ -26,6 +26,7 @@ import (
 	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 )
 
@@ -119,7 +120,8 @@ func newAgent(config Config) *agent {
 	a.rejectionWarnings.Interval = time.Minute
 	var masker *mask.Masker
 	if !config.IsMaskingDisabled {
-		masker = mask.New(mask.Config{ExemptKeys: config.MaskExemptKeys, OnMask: newMaskCounter(config.Metrics).addValue})
+		onMask := mask.NewCounter(metric.NewFactory(config.Metrics, "flowdedup_agent_"))
+		masker = mask.New(mask.Config{ExemptKeys: config.MaskExemptKeys, OnMask: onMask})
 	}
 	a.Encoder = frame.NewEncoder(masker)
 	dialer := upstream.NewGRPCDialer(upstream.GRPCConfig{

@@ -330,6 +330,9 @@ func (e *export) scanOTLP(batch *summary.Batch) (result otlp.ScanResult, err err
 		}
 		result, err = e.scanRequest(request, batch)
 	}
+	if err == nil {
+		request, result, err = e.maskRequest(request, result, batch)
+	}
 	if err != nil {
 		return result, err
 	}

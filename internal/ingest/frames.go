@@ -54,7 +54,7 @@ func (e *export) decodeFrame(batch *summary.Batch) error {
 	defer e.memory.releaseBytes(decoderSize)
 
 	var limitedServices map[string]bool
-	if requestSize, isValid := decoder.Summarize(); isValid {
+	if requestSize, isValid := decoder.Summarize(); isValid && !receiver.needsMasking(decoder) {
 		limitedServices, err = e.findLimitedServices(requestSize, batch, otlp.ScanResult{})
 		if err != nil {
 			return err

@@ -34,6 +34,7 @@ import (
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/frame"
+	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
@@ -89,6 +90,8 @@ type Config struct {
 	GetLoad func() admission.Load
 	// GetTime returns cluster time.
 	GetTime func() model.Time
+	// GetMasker, unless nil, returns the masker for every request, or nil. It must be cheap.
+	GetMasker func() *mask.Masker
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(requestSize int, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.
@@ -159,6 +162,7 @@ func New(config Config) *Receiver {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	receiver := &Receiver{config: config, budget: memoryBudget{limit: config.MaxInFlightBytes}}
+	receiver.scanner.FindReplacements = receiver.findReplacements
 	receiver.commits.waiting = map[stream.Commit]*exportList{}
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())

@@ -13,7 +13,9 @@ import (
 	"flowdedup/internal/ingest"
 	"flowdedup/internal/ingest/usage"
 	"flowdedup/internal/otlp/frame"
+	"flowdedup/internal/otlp/mask"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/export"
@@ -190,7 +192,9 @@ func (p *pipeline) startReceiver() error {
 		Directory: directory,
 		Appender:  p.streams, Authorize: n.authorizeIngest,
 		RouteHTTP: n.routeForeignHost,
-		Gate:      n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
+		GetMasker: mask.FollowSettings(func() *model.Masking { return n.metadata.GetState().Masking },
+			mask.NewCounter(metric.NewFactory(n.Metrics, "flowdedup_ingest_"))),
+		Gate: n.Gate, ReadBatcher: p.batcher, GetLoad: p.getLoad, GetTime: n.metadata.GetTime,
 		FindRejections: p.usage.RecordRequest, RecordRejection: p.recordRejection,
 		RecordRefusal: n.metadata.Refusals.RecordRefusal,
 		CommitTracker: commitTracker{n.metadata.Clock, n.metadata.Refusals},

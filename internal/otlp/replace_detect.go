@@ -6,6 +6,17 @@ import (
 	"flowdedup/internal/otlp/wire"
 )
 
+// Replacements lists the parts of a request that a TextReplacer changes.
+type Replacements struct {
+	// SpanIndexes is an argument of TextReplacer.ReplaceInSpans.
+	SpanIndexes []int
+	// ChangesContext is true for a resource or a scope.
+	ChangesContext bool
+}
+
+// IsEmpty reports whether the request stays as it is.
+func (r *Replacements) IsEmpty() bool { return len(r.SpanIndexes) == 0 && !r.ChangesContext }
+
 // ReplacementDetector tells whether a TextReplacer changes the parts of a valid request. It is not safe for concurrent
 // use.
 type ReplacementDetector struct {

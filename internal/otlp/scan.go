@@ -29,7 +29,9 @@ var ErrNeedsNormalization = errors.New("the request has a deprecated field, or a
 
 // Scanner validates and summarizes requests. The zero value is ready, and safe for concurrent use.
 type Scanner struct {
-	states sync.Pool
+	// FindReplacements, unless nil, gets each record of ScanAndEncode that has the whole request.
+	FindReplacements func(*columns.Record, *Dictionary) *Replacements
+	states           sync.Pool
 }
 
 // ScanResult describes the spans that Scan rejected individually.
@@ -38,6 +40,8 @@ type ScanResult struct {
 	// RejectionReason is the cause for the first rejected span. Without one, it is empty or a warning about an unknown
 	// field in place of spans. It may quote the request.
 	RejectionReason string
+	// Replacements is the result of Scanner.FindReplacements, if that was called.
+	Replacements *Replacements
 }
 
 type scanState struct {
@@ -99,6 +103,9 @@ func (s *Scanner) ScanAndEncode(
 	defer s.releaseState(state)
 	err = state.scanRequest(request, rules, batch, scanOptions{dictionary: dictionary, writer: &state.ownWriter})
 	if err == nil && dictionary != nil {
+		if s.FindReplacements != nil && !state.hasOmissions && state.result.RejectedSpans == 0 {
+			state.result.Replacements = s.FindReplacements(&state.writer.Record, dictionary)
+		}
 		encoded = encodeRecord(state.writer, output, dictionary)
 	}
 	return state.result, encoded, err

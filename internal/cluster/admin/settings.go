@@ -40,3 +40,9 @@ func (c *Client) ChangeKeepRule(ctx context.Context, change control.KeepRuleChan
 	_, err := c.config.ExecuteOperation(ctx, control.Operation{ChangeKeepRule: &change})
 	return err
 }
+
+// ChangeMasking changes the settings mask and mask_exempt_keys.
+func (c *Client) ChangeMasking(ctx context.Context, change control.MaskingChange) error {
+	_, err := c.config.ExecuteOperation(ctx, control.Operation{ChangeMasking: &change})
+	return err
+}

@@ -26,6 +26,8 @@ func (o *Operation) listSubjects() []string {
 		return []string{"service/" + quota.NormalizeName(o.SetServiceLimit.Service)}
 	case o.ChangeKeepRule != nil:
 		return []string{"keep/" + o.ChangeKeepRule.Name}
+	case o.ChangeMasking != nil:
+		return []string{"masking"}
 	case o.SetDraining != nil:
 		return ListNodeSubjects(o.SetDraining.Node)
 	case o.RemoveNode != nil:

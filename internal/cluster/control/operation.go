@@ -31,6 +31,7 @@ type Operation struct {
 
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
 	ChangeKeepRule  *KeepRuleChange     `cbor:",omitempty"`
+	ChangeMasking   *MaskingChange      `cbor:",omitempty"`
 	// AddRefusal is sent only by a build of format version 5.
 	AddRefusal *model.TimeRange `cbor:",omitempty"`
 	AddLoss    *model.TimeRange `cbor:",omitempty"`
@@ -70,6 +71,8 @@ func (o *Operation) applyTo(state *state.State, response *OperationResponse) (er
 		return setServiceLimit(state, o.SetServiceLimit)
 	case o.ChangeKeepRule != nil:
 		return changeKeepRule(state, o.ChangeKeepRule)
+	case o.ChangeMasking != nil:
+		return changeMasking(state, o.ChangeMasking)
 	case o.ChangeIdentity != nil:
 		response.Rules, err = changeIdentity(state, o.ChangeIdentity)
 		return err

@@ -39,6 +39,8 @@ type State struct {
 	Identity     model.IdentityHistory
 	// KeepRules is nil until a rule is added.
 	KeepRules *model.KeepRules
+	// Masking is nil until it is set.
+	Masking *model.Masking
 	// Archive is nil until a node has had an archive.
 	Archive *Archive
 	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it

@@ -46,9 +46,8 @@ type Result struct {
 type Encoder struct {
 	scanner      otlp.Scanner
 	dictionaries otlp.Dictionaries
-	// masker and checker may be nil.
-	masker  *mask.Masker
-	checker *mask.RecordChecker
+	// masker may be nil.
+	masker *mask.Masker
 	// rules is nil until SetTagKeys.
 	rules atomic.Pointer[model.IdentityRules]
 }
@@ -57,9 +56,6 @@ type Encoder struct {
 func NewEncoder(masker *mask.Masker) *Encoder {
 	encoder := &Encoder{masker: masker}
 	encoder.dictionaries.MemoryBudget = encoderDictionarySize
-	if masker != nil {
-		encoder.checker = masker.NewRecordChecker()
-	}
 	return encoder
 }
 
@@ -103,16 +99,11 @@ func (e *Encoder) scanRequest(
 }
 
 // maskRequest returns nil if request, which builder has, needs no masking.
-func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) (masked []byte, err error) {
-	if builder.hasRecord {
-		masked, err = e.checker.MaskRequest(request, &builder.Record, builder.dictionary)
-	} else {
-		masked, err = e.masker.MaskRequest(request)
+func (e *Encoder) maskRequest(request []byte, builder *frameBuilder) ([]byte, error) {
+	if !builder.hasRecord {
+		return e.masker.MaskFound(request, nil)
 	}
-	if len(masked) == 0 || &masked[0] == &request[0] {
-		return nil, err
-	}
-	return masked, err
+	return e.masker.MaskFound(request, e.masker.FindReplacements(&builder.Record, builder.dictionary))
 }
 
 // frameBuilders pools *frameBuilder.

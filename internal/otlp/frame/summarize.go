@@ -82,6 +82,14 @@ func (d *Decoder) summarizeSpan(span *columns.Span) (size int, isValid bool) {
 	return size, err == nil && d.validator.AddSpan(rebuilt, values.TraceID)
 }
 
+// GetRecord follows a successful Summarize. It returns the frame's record with the IDs of the returned dictionary.
+func (d *Decoder) GetRecord() (*columns.Record, *otlp.Dictionary) {
+	for index, id := range d.ids {
+		d.reader.Entries[index].ID = id
+	}
+	return &d.reader.Record, d.target.Dictionary
+}
+
 // BuildPayload follows a successful Summarize. It returns the record to log, in memory from the Allocator.
 func (d *Decoder) BuildPayload() (otlp.Payload, error) {
 	buffer, err := d.allocator.Allocate(len(d.listing) + len(d.body))

@@ -5,7 +5,11 @@
 // decimal point, are no card number. The time is linear in the size of the request.
 package mask
 
-import "flowdedup/internal/otlp"
+import (
+	"sync"
+
+	"flowdedup/internal/otlp"
+)
 
 // Config holds the options of a Masker.
 type Config struct {
@@ -19,6 +23,9 @@ type Config struct {
 // Masker masks requests. It is safe for concurrent use.
 type Masker struct {
 	replacer otlp.TextReplacer
+	// checkers pools *recordChecker, and entryChecks maps a weak.Pointer[otlp.Dictionary] to its *entryChecks.
+	checkers    sync.Pool
+	entryChecks sync.Map
 }
 
 // New returns a Masker for config.
@@ -27,7 +34,7 @@ func New(config Config) *Masker {
 	for _, key := range config.ExemptKeys {
 		exemptKeys[key] = true
 	}
-	return &Masker{otlp.TextReplacer{
+	return &Masker{replacer: otlp.TextReplacer{
 		MinSize: minDigitCount, Replace: ReplaceCardNumbers, ExemptKeys: exemptKeys, OnReplace: config.OnMask,
 	}}
 }
@@ -36,4 +43,19 @@ func New(config Config) *Masker {
 // no card number. A numeric attribute value that is a card number becomes a string. It fails if request is malformed.
 func (m *Masker) MaskRequest(request []byte) ([]byte, error) {
 	return m.replacer.ReplaceInRequest(request)
+}
+
+// MaskFound is MaskRequest with a result of nil if request has no card number. found is nil, or the result of
+// FindReplacements for a record of all of request. Then only the spans that change are parsed.
+func (m *Masker) MaskFound(request []byte, found *otlp.Replacements) (masked []byte, err error) {
+	switch {
+	case found == nil:
+		masked, err = m.MaskRequest(request)
+	case !found.IsEmpty():
+		masked, err = m.replacer.ReplaceInSpans(request, found.SpanIndexes)
+	}
+	if len(masked) == 0 || &masked[0] == &request[0] {
+		return nil, err
+	}
+	return masked, err
 }

@@ -1,7 +1,9 @@
 package mask
 
 import (
-	"sync"
+	"runtime"
+	"sync/atomic"
+	"weak"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/columns"
@@ -11,19 +13,18 @@ import (
 // minSlotSize is the size of the shortest literal with a card number: a length, a tag, and 10^12 as a varint.
 const minSlotSize = 8
 
-// RecordChecker finds the card numbers of a request in its record of columns. It examines each entry of the dictionary
-// once, and then only the variable parts of spans. It is safe for concurrent use.
-type RecordChecker struct {
-	replacer *otlp.TextReplacer
-
-	mutex      sync.Mutex
+// recordChecker finds the card numbers of a request in its record of columns. Each entry of a dictionary is examined
+// once, and then only the variable parts of spans.
+type recordChecker struct {
 	detector   *otlp.ReplacementDetector
-	record     *columns.Record
 	rebuilder  template.Rebuilder
+	record     *columns.Record
 	dictionary *otlp.Dictionary
-	// entries is indexed by the IDs of dictionary. An element is nil until its first use.
-	entries []*entryCheck
+	entries    *entryChecks
 }
+
+// entryChecks is indexed by the high and the low byte of a dictionary's IDs. An element is nil until its first use.
+type entryChecks [1 << 8]atomic.Pointer[[1 << 8]atomic.Pointer[entryCheck]]
 
 // entryCheck is what is known of an entry.
 type entryCheck struct {
@@ -33,75 +34,70 @@ type entryCheck struct {
 	layout    template.Layout
 }
 
-// NewRecordChecker returns a checker for the requests of m.
-func (m *Masker) NewRecordChecker() *RecordChecker {
-	return &RecordChecker{replacer: &m.replacer, detector: m.replacer.NewDetector()}
-}
-
-// MaskRequest is Masker.MaskRequest for a request whose record otlp.Scanner.EncodeLosslessly has built with dictionary.
-// It parses only the spans that change.
-func (c *RecordChecker) MaskRequest(
-	request []byte, record *columns.Record, dictionary *otlp.Dictionary,
-) ([]byte, error) {
-	spanIndexes, changesContext := c.findChanges(record, dictionary)
-	if len(spanIndexes) == 0 && !changesContext {
-		return request, nil
+// FindReplacements returns the parts of record that have a card number. The IDs of record are those of dictionary.
+func (m *Masker) FindReplacements(record *columns.Record, dictionary *otlp.Dictionary) *otlp.Replacements {
+	c, isPooled := m.checkers.Get().(*recordChecker)
+	if !isPooled {
+		c = &recordChecker{detector: m.replacer.NewDetector()}
 	}
-	return c.replacer.ReplaceInSpans(request, spanIndexes)
-}
-
-func (c *RecordChecker) findChanges(
-	record *columns.Record, dictionary *otlp.Dictionary,
-) (spanIndexes []int, changesContext bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if dictionary != c.dictionary {
-		c.dictionary, c.entries = dictionary, nil
-	}
-	c.record = record
+	defer m.checkers.Put(c)
+	c.record, c.dictionary, c.entries = record, dictionary, m.getEntryChecks(dictionary)
+	found := new(otlp.Replacements)
 	for _, group := range record.Groups {
-		changesContext = changesContext || c.changesContext(group.Scope, c.detector.ChangesScope) ||
+		found.ChangesContext = found.ChangesContext || c.changesContext(group.Scope, c.detector.ChangesScope) ||
 			group.HasNewResource && c.changesContext(group.Resource, c.detector.ChangesResource)
 	}
 	for index := range record.Spans {
 		if c.changesSpan(&record.Spans[index]) {
-			spanIndexes = append(spanIndexes, index)
+			found.SpanIndexes = append(found.SpanIndexes, index)
 		}
 	}
-	c.record = nil
-	return spanIndexes, changesContext
+	c.record, c.dictionary, c.entries = nil, nil, nil
+	return found
 }
 
-func (c *RecordChecker) locateEntry(id columns.EntryID) **entryCheck {
-	if addedCount := int(id) + 1 - len(c.entries); addedCount > 0 {
-		c.entries = append(c.entries, make([]*entryCheck, addedCount)...)
+// getEntryChecks returns the same value for as long as dictionary is in use.
+func (m *Masker) getEntryChecks(dictionary *otlp.Dictionary) *entryChecks {
+	key := weak.Make(dictionary)
+	checks, isKnown := m.entryChecks.Load(key)
+	if !isKnown {
+		checks, _ = m.entryChecks.LoadOrStore(key, new(entryChecks))
+		runtime.AddCleanup(dictionary, m.entryChecks.Delete, any(key))
 	}
-	return &c.entries[id]
+	return checks.(*entryChecks)
 }
 
-func (c *RecordChecker) changesContext(context columns.Reference, changes func(fields []byte) bool) bool {
+func (c *entryChecks) locateEntry(id columns.EntryID) *atomic.Pointer[entryCheck] {
+	page := &c[id>>8]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([1 << 8]atomic.Pointer[entryCheck]))
+	}
+	return &page.Load()[uint8(id)]
+}
+
+func (c *recordChecker) changesContext(context columns.Reference, changes func(fields []byte) bool) bool {
 	id := c.record.GetID(context)
 	if id == columns.Inline {
 		return changes(c.record.GetLiterals(context))
 	}
-	entry := c.locateEntry(id)
-	if *entry == nil {
-		*entry = &entryCheck{isSuspect: changes(c.dictionary.GetDefinition(id))}
+	entry := c.entries.locateEntry(id)
+	if entry.Load() == nil {
+		entry.Store(&entryCheck{isSuspect: changes(c.dictionary.GetDefinition(id))})
 	}
-	return (*entry).isSuspect
+	return entry.Load().isSuspect
 }
 
 // changesSpan searches the whole span only if one of its parts is suspect, and so applies the exempt keys.
-func (c *RecordChecker) changesSpan(span *columns.Span) bool {
+func (c *recordChecker) changesSpan(span *columns.Span) bool {
 	id, literals := c.record.GetID(span.Reference), c.record.GetLiterals(span.Reference)
 	if id == columns.Inline {
 		return c.detector.ChangesSpan(literals)
 	}
-	entry := c.locateEntry(id)
-	if *entry == nil {
-		*entry = c.examineTemplate(c.dictionary.GetDefinition(id))
+	entry := c.entries.locateEntry(id)
+	if entry.Load() == nil {
+		entry.Store(c.examineTemplate(c.dictionary.GetDefinition(id)))
 	}
-	check, values := *entry, template.Values{Packed: c.record.GetPacked(span)}
+	check, values := entry.Load(), template.Values{Packed: c.record.GetPacked(span)}
 	if !check.isSuspect && !check.digits.mayHaveCardNumber(values.Packed) &&
 		(len(literals) < minSlotSize || check.layout.MeasureSpan(&values, literals, c.keepsSlot) != 0) {
 		return false
@@ -111,11 +107,11 @@ func (c *RecordChecker) changesSpan(span *columns.Span) bool {
 	return err != nil || c.detector.ChangesSpan(rebuilt)
 }
 
-func (c *RecordChecker) keepsSlot(literal []byte, fieldTag byte) bool {
+func (c *recordChecker) keepsSlot(literal []byte, fieldTag byte) bool {
 	return len(literal) < minSlotSize || !c.detector.ChangesSlot(literal, fieldTag)
 }
 
-func (c *RecordChecker) examineTemplate(definition template.Definition) *entryCheck {
+func (c *recordChecker) examineTemplate(definition template.Definition) *entryCheck {
 	return &entryCheck{
 		isSuspect: c.detector.ChangesSpan(definition.GetExample()),
 		digits:    newDigitFilter(definition), layout: template.NewLayout(definition),

@@ -82,6 +82,7 @@ func describeConfig(state *state.State, now model.Time) *api.Config {
 		IdentitySettings:      describeIdentity(state.Identity.GetRules(now)),
 		Scheduled:             []api.Identity{},
 	}
+	describeMasking(config, state.Masking)
 	for _, rules := range state.Identity {
 		identity := api.Identity{From: rules.From.UTC(), IdentitySettings: describeIdentity(rules)}
 		if rules.From > now {
@@ -107,11 +108,16 @@ func (s *server) changeConfig(request *http.Request, output *query.ResponseStrea
 		return err
 	}
 	limits, identity, err := convertChange(&change)
-	if err != nil {
+	masking, maskingError := convertMasking(&change)
+	if err = cmp.Or(err, maskingError); err != nil {
 		return query.NewError(http.StatusBadRequest, "%v", err)
 	}
 	if !s.handler.HasClients() {
 		return query.ErrNotJoined
+	}
+	hasMasking := masking != control.MaskingChange{}
+	if err := s.config.Metadata.GetState().RequireFormat(model.FormatVersion6, "masking"); hasMasking && err != nil {
+		return query.NewError(http.StatusBadRequest, "%v", err)
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
 	defer cancel()
@@ -119,6 +125,9 @@ func (s *server) changeConfig(request *http.Request, output *query.ResponseStrea
 		err = s.applySettingsWithoutDeletion(ctx, limits, identity, output)
 	} else {
 		err = s.applySettings(ctx, limits, identity)
+	}
+	if err == nil && hasMasking {
+		err = s.applyMasking(ctx, masking, limits != model.Limits{} || identity != control.IdentityChange{})
 	}
 	if err != nil {
 		return err
@@ -196,7 +205,8 @@ func convertChange(change *api.ConfigChange) (limits model.Limits, identity cont
 	if change.NameRules != nil {
 		identity.NameRules = &change.NameRules
 	}
-	if err == nil && limits == (model.Limits{}) && identity == (control.IdentityChange{}) {
+	if err == nil && limits == (model.Limits{}) && identity == (control.IdentityChange{}) &&
+		change.Mask == nil && change.MaskExemptKeys == nil {
 		err = errors.New("the request names no setting to change")
 	}
 	if change.ExpectedNameRules != nil {

@@ -32,6 +32,7 @@ type Commands interface {
 	ChangeIdentity(ctx context.Context, change control.IdentityChange) (*model.IdentityRules, error)
 	SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error
 	ChangeKeepRule(ctx context.Context, change control.KeepRuleChange) error
+	ChangeMasking(ctx context.Context, change control.MaskingChange) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
@@ -71,6 +72,7 @@ func RegisterRoutes(handler *query.Handler, config Config) {
 		return &transport.Empty{}, nil
 	})
 	s := &server{config: config, handler: handler}
+	fetchStateMethod.Handle(config.Transport, s.handleFetchState)
 	handler.HandleRoute("GET /api/v1/status", s.serveStatus)
 	handler.HandleRoute("PATCH /api/v1/config", adaptCommand(s.changeConfig))
 	handler.HandleRoute("POST /api/v1/cluster", s.createCluster)

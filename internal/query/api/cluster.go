@@ -142,6 +142,9 @@ type Config struct {
 	MaxBucketLinkedTraces int      `json:"max_bucket_linked_traces"`
 	PartitionCount        int      `json:"partition_count"`
 	ShardCount            int      `json:"shard_count"`
+	// Mask is MaskNone or MaskCardNumbers.
+	Mask           string   `json:"mask"`
+	MaskExemptKeys []string `json:"mask_exempt_keys"`
 	// FormatVersion is the latest format version that every node reads.
 	FormatVersion int `json:"format_version"`
 	// IdentitySettings apply to the traces whose windows open now.
@@ -151,6 +154,12 @@ type Config struct {
 	Applied   []Identity `json:"applied"`
 	Scheduled []Identity `json:"scheduled"`
 }
+
+// The values of Config.Mask.
+const (
+	MaskNone        = "none"
+	MaskCardNumbers = "card-numbers"
+)
 
 // IdentitySettings define flow identity.
 type IdentitySettings struct {
@@ -179,12 +188,14 @@ type ConfigChange struct {
 	Retention             *Duration `json:"retention,omitzero"`
 	MaxGroupTraces        *int      `json:"max_group_traces,omitzero"`
 	MaxBucketLinkedTraces *int      `json:"max_bucket_linked_traces,omitzero"`
+	Mask                  *string   `json:"mask,omitzero"`
 	// MaxSiblingCount is 0 for no limit.
 	MaxSiblingCount *int `json:"max_sibling_count,omitzero"`
 	// These fields replace the whole list. An empty list that is not nil clears it.
 	DurationThresholds []Duration       `json:"duration_thresholds,omitzero"`
 	TagKeys            []string         `json:"tag_keys,omitzero"`
 	NameRules          []model.NameRule `json:"name_rules,omitzero"`
+	MaskExemptKeys     []string         `json:"mask_exempt_keys,omitzero"`
 	// ExpectedNameRules makes a change of flow identity fail unless it equals the latest name rules.
 	ExpectedNameRules []model.NameRule `json:"expected_name_rules,omitzero"`
 }

@@ -1056,6 +1056,8 @@ components:
         retention: {$ref: "#/components/schemas/Duration"}
         max_group_traces: {type: integer}
         max_bucket_linked_traces: {type: integer}
+        mask: {type: string, enum: [none, card-numbers]}
+        mask_exempt_keys: {type: array, items: {type: string}}
         partition_count: {type: integer}
         shard_count: {type: integer}
         tag_keys: {type: array, items: {type: string}}
@@ -1080,6 +1082,8 @@ components:
         retention: {$ref: "#/components/schemas/Duration"}
         max_group_traces: {type: integer}
         max_bucket_linked_traces: {type: integer}
+        mask: {type: string, enum: [none, card-numbers]}
+        mask_exempt_keys: {type: array, items: {type: string}}
         tag_keys: {type: array, items: {type: string}}
         name_rules: {type: array, items: {$ref: "#/components/schemas/NameRule"}}
         max_sibling_count: {type: integer, minimum: 0}

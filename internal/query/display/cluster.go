@@ -68,6 +68,8 @@ func (p *Printer) PrintConfig(config *api.Config) {
 	p.PrintRow("retention", config.Retention)
 	p.PrintRow("max_group_traces", config.MaxGroupTraces)
 	p.PrintRow("max_bucket_linked_traces", config.MaxBucketLinkedTraces)
+	p.PrintRow("mask", config.Mask)
+	p.PrintRow("mask_exempt_keys", cmp.Or(strings.Join(config.MaskExemptKeys, ","), "(none)"))
 	p.printIdentity(&config.IdentitySettings)
 	for _, identity := range config.Scheduled {
 		p.PrintRow()

@@ -1,4 +1,4 @@
-package agent
+package mask
 
 import (
 	"strings"
@@ -10,31 +10,32 @@ import (
 )
 
 const (
-	// Beyond maxMaskSeriesCount pairs of service and key, further ones count under overflowLabel.
-	maxMaskSeriesCount = 1000
-	maxLabelSize       = 128
-	overflowLabel      = "__overflow__"
+	// Beyond maxSeriesCount pairs of service and key, further ones count under overflowLabel.
+	maxSeriesCount = 1000
+	maxLabelSize   = 128
+	overflowLabel  = "__overflow__"
 )
 
-// maskCounter counts the masked values by service and key. It is safe for concurrent use.
-type maskCounter struct {
+// counter counts the masked values by service and key. It is safe for concurrent use.
+type counter struct {
 	vector *prometheus.CounterVec
 
 	mutex  sync.Mutex
 	series map[[2]string]prometheus.Counter
 }
 
-func newMaskCounter(registerer prometheus.Registerer) *maskCounter {
-	vector := metric.NewFactory(registerer, "flowdedup_agent_").NewCounterVector(
+// NewCounter returns a Config.OnMask that counts in the metric masked_values_total of factory.
+func NewCounter(factory metric.Factory) func(service, key string) {
+	vector := factory.NewCounterVector(
 		"masked_values_total", "Values in which a card number was masked.", "service", "key")
-	return &maskCounter{vector: vector, series: map[[2]string]prometheus.Counter{}}
+	return (&counter{vector: vector, series: map[[2]string]prometheus.Counter{}}).addValue
 }
 
-func (c *maskCounter) addValue(service, key string) {
+func (c *counter) addValue(service, key string) {
 	labels := [2]string{formatLabel(service), formatLabel(key)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.series[labels] == nil && len(c.series) >= maxMaskSeriesCount {
+	if c.series[labels] == nil && len(c.series) >= maxSeriesCount {
 		labels = [2]string{overflowLabel, overflowLabel}
 	}
 	if c.series[labels] == nil {

@@ -1,0 +1,50 @@
+package ingest
+
+import (
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/columns"
+	"flowdedup/internal/otlp/frame"
+	"flowdedup/internal/otlp/mask"
+	"flowdedup/internal/otlp/summary"
+)
+
+func (r *Receiver) getMasker() *mask.Masker {
+	if r.config.GetMasker == nil {
+		return nil
+	}
+	return r.config.GetMasker()
+}
+
+// findReplacements is otlp.Scanner.FindReplacements.
+func (r *Receiver) findReplacements(record *columns.Record, dictionary *otlp.Dictionary) *otlp.Replacements {
+	if masker := r.getMasker(); masker != nil {
+		return masker.FindReplacements(record, dictionary)
+	}
+	return nil
+}
+
+// needsMasking follows a successful decoder.Summarize.
+func (r *Receiver) needsMasking(decoder *frame.Decoder) bool {
+	masker := r.getMasker()
+	return masker != nil && !masker.FindReplacements(decoder.GetRecord()).IsEmpty()
+}
+
+// maskRequest follows the scan of request, which had result. If it changes request, the masked one becomes the payload
+// and is scanned.
+func (e *export) maskRequest(
+	request []byte, result otlp.ScanResult, batch *summary.Batch,
+) (masked []byte, _ otlp.ScanResult, err error) {
+	masker := e.receiver.getMasker()
+	if masker == nil {
+		return request, result, nil
+	}
+	masked, err = masker.MaskFound(request, result.Replacements)
+	if masked == nil {
+		return request, result, err
+	}
+	if err := e.replacePayload(masked); err != nil {
+		return nil, result, err
+	}
+	result, err = e.scanRequest(e.payload, batch)
+	return e.payload, result, err
+}
