@@ -17,7 +17,8 @@ import (
 
 func TestNodesMaskEveryClientBeforeTheyLog(t *testing.T) {
 	t.Parallel()
-	const leakedCard, exemptCard, card, numericCard = "4012888888881881", "5555555555554444", "4111111111111111", 6011000990139424
+	const leakedCard, exemptCard = "4012888888881881", "5555555555554444"
+	const card, numericCard = "4111111111111111", 6011000990139424
 	c := harness.Start(t, harness.Options{Lookback: time.Minute})
 	node, agent := c.Nodes[1], harness.StartAgent(t, "--endpoint", c.Nodes[1].OTLPGRPC, "--mask=none")
 	// The last span of each request has a card number, and the others let the senders learn its template.
@@ -34,7 +35,8 @@ func TestNodesMaskEveryClientBeforeTheyLog(t *testing.T) {
 		c.WaitUntilTime(time.Now().Add(c.Window))
 		return runInspection(t, c, "trace", harness.NewTraceID(number).String(), "--json")
 	}
-	requireCommandFailure(t, `mask is "cards", expected card-numbers or none`, "config", "set", "--mask=cards", "--api", node.API)
+	requireCommandFailure(t, `mask is "cards", expected card-numbers or none`,
+		"config", "set", "--mask=cards", "--api", node.API)
 	require.Equal(t, api.MaskNone, runJSONInspection[api.Config](t, c, "config").Mask)
 	node.SendTraces(buildRequest(1, leakedCard, 1))
 	require.NotEmpty(t, node.FindFiles(leakedCard))
@@ -59,7 +61,7 @@ func TestNodesMaskEveryClientBeforeTheyLog(t *testing.T) {
 	}
 	rebuiltCount := countFrames("rebuilt")
 	require.Equal(t, http.StatusOK, agent.PostJSON(buildRequest(6, card, numericCard)).StatusCode)
-	require.Equal(t, rebuiltCount+1, countFrames("rebuilt"))
+	require.InDelta(t, rebuiltCount+1, countFrames("rebuilt"), 0)
 
 	c.WaitUntilSealed(time.Now())
 	for _, number := range []int{2, 3, 6} {
@@ -73,7 +75,7 @@ func TestNodesMaskEveryClientBeforeTheyLog(t *testing.T) {
 		require.Empty(t, node.FindFiles(card))
 		maskedCount += node.SumMetric("flowdedup_ingest_masked_values_total", `key="card"`, `service="service"`)
 	}
-	require.Equal(t, 3.0, maskedCount)
+	require.InDelta(t, 3, maskedCount, 0)
 
 	config = runJSONInspection[api.Config](t, c, "config", "set", "--mask=none", "--mask-exempt-keys=")
 	require.Equal(t, []any{api.MaskNone, []string{}}, []any{config.Mask, config.MaskExemptKeys})

@@ -22,9 +22,9 @@ const needleSize = 10
 
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
 
-// FindFiles returns the paths of the node's log file and data files that contain a part of one of values: as it is, as
-// packed hexadecimal digits, in a decompressed block of stored traces or in a zstd frame. It reads whole files, with the
-// parts that no longer belong to their content, and shares no code with the server.
+// FindFiles returns the paths of the node's log file and data files that contain a part of one of values: as it is,
+// as packed hexadecimal digits, in a decompressed block of stored traces or in a zstd frame. It reads whole files, with
+// the parts that no longer belong to their content, and shares no code with the server.
 func (n *Node) FindFiles(values ...string) (paths []string) {
 	n.t.Helper()
 	needles := map[string]bool{}
