@@ -2,20 +2,7 @@
 
 package simulation
 
-import (
-	"cmp"
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"strconv"
-	"strings"
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
+import "regexp"
 
 // maxReplayableNodeCount is the largest cluster whose run is fully determined by its seed.
 const maxReplayableNodeCount = 100
@@ -103,76 +90,4 @@ func listWorkHooks() []substitution {
 		reportWork("assembly/workspace.go", "addDecision", `"assemble", len(w.spans)`),
 		reportWork("ingest/usage/stored.go", "RecordStoredTrace", `"store", 1`),
 	}
-}
-
-// simulator is a build of the simulator with its arguments.
-type simulator struct {
-	// binaries holds the paths for even seeds, with small limits, and for odd seeds.
-	binaries  [2]string
-	nodeCount int
-	faults    string
-}
-
-func buildSimulator(t *testing.T, bugs ...substitution) simulator {
-	t.Helper()
-	if *faults == "overload" {
-		return buildOverloadSimulator(t)
-	}
-	return simulator{nodeCount: *nodeCount, faults: *faults, binaries: [2]string{
-		buildBinary(t, "simulator-even", append(listSmallLimits(), bugs...)),
-		buildBinary(t, "simulator-odd", bugs),
-	}}
-}
-
-// buildOverloadSimulator has no small limits, which would change the cost of storing.
-func buildOverloadSimulator(t *testing.T) simulator {
-	t.Helper()
-	binary := buildBinary(t, "simulator-overload", []substitution{
-		// A context cannot have 900 children here.
-		replaceText("internal/testkit/loadgen/generator.go",
-			"context.WithTimeout(ctx, ", "context.WithTimeout(context.WithoutCancel(ctx), "),
-		// The simulated cores are that much slower than real ones.
-		setConstant("cluster/control/pacing.go", "minSpanRate", 50),
-	})
-	return simulator{faults: "overload", binaries: [2]string{binary, binary}}
-}
-
-func buildBinary(t *testing.T, name string, substitutions []substitution) string {
-	t.Helper()
-	runtimeDirectory := runGo(t, "list", "-f", "{{.Dir}}", "runtime")
-	moduleDirectory := runGo(t, "list", "-m", "-f", "{{.Dir}}")
-	directory := t.TempDir()
-	replacements := map[string]string{
-		runtimeDirectory + "/simulation.go": moduleDirectory + "/test/simulation/testdata/runtime_simulation.go",
-	}
-	for index, change := range slices.Concat(listRuntimeSubstitutions(runtimeDirectory), listWorkHooks(), substitutions) {
-		if !filepath.IsAbs(change.path) {
-			change.path = filepath.Join(moduleDirectory, change.path)
-		}
-		source, err := os.ReadFile(cmp.Or(replacements[change.path], change.path))
-		require.NoError(t, err)
-		require.Len(t, change.pattern.FindAllIndex(source, -1), 1,
-			"matches of %q in %s; adapt the substitution to the changed source", change.pattern, change.path)
-		replacements[change.path] = filepath.Join(directory, strconv.Itoa(index)+".overlay")
-		replacement := strings.Replace(change.replacement, wholeMatch, string(change.pattern.Find(source)), 1)
-		modified := change.pattern.ReplaceAllLiteral(source, []byte(replacement))
-		require.NoError(t, os.WriteFile(replacements[change.path], modified, 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(t.ArtifactDir(), name)
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	runGo(t, "build", "-tags=simulation,faketime", "-buildvcs=false", "-ldflags=-w",
-		"-overlay", overlayPath, "-o", binary, "./simulator")
-	return binary
-}
-
-func runGo(t *testing.T, arguments ...string) string {
-	t.Helper()
-	var stderr strings.Builder
-	command := exec.CommandContext(t.Context(), "go", arguments...)
-	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), &stderr
-	output, err := command.Output()
-	require.NoError(t, err, "go %v\n%s", arguments, &stderr)
-	return strings.TrimSpace(string(output))
 }

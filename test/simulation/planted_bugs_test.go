@@ -2,50 +2,30 @@
 
 package simulation
 
-import (
-	"regexp"
-	"sync/atomic"
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
-
-// maxDetectionSeedCount is the number of seeds within which the simulation must find a planted bug.
-const maxDetectionSeedCount = 200
-
-type plantedBug struct {
-	name   string
-	change substitution
-	// expectedFailure is a regular expression.
-	expectedFailure string
-}
-
 func listPlantedBugs() []plantedBug {
 	return []plantedBug{
 		{
 			name: "acknowledging before the follower's fsync",
-			change: replaceText(
+			change: plantStatement(
 				"internal/stream/follower.go",
-				"followed.appender.Append(request.Key, request.Offset, block)",
-				`func() error {
-					go followed.appender.Append(request.Key, request.Offset, append(block[:0:0], block...))
-					return nil
-				}()`,
+				"if err := followed.appender.Append(request.Key, request.Offset, block)",
+				`go followed.appender.Append(request.Key, request.Offset, append(block[:0:0], block...))
+				return followed.extendLog(request.Epoch, request.Offset+block.GetPaddedSize())`,
 			),
 			expectedFailure: "^durability",
 		},
 		{
 			name: "sealing short",
-			change: replaceText(
+			change: plantStatement(
 				"internal/stream/seal.go",
-				"extents := held.stop(cause)",
-				"extents := held.stop(cause); extents = extents[:max(len(extents)-1, 0)]",
+				"seal := state.Seal{Stream: stream.ID, Extents: extents}",
+				"extents = extents[:max(len(extents)-1, 0)]",
 			),
 			expectedFailure: "violations of (P1|P4|counts)",
 		},
 		{
 			name: "releasing early",
-			change: replaceText(
+			change: plantValue(
 				"internal/cluster/state/archive.go",
 				"s.Cursor.Add(-s.Settings.Window - s.Settings.Lookback)",
 				"s.Cursor",
@@ -54,96 +34,82 @@ func listPlantedBugs() []plantedBug {
 		},
 		{
 			name: "releasing before the second copy of a checkpoint is synced",
-			change: replaceText(
+			change: plantStatement(
 				"internal/assembly/checkpoint/store.go",
-				"s.copies[partition].synced;",
-				"s.copies[partition].covered;",
+				"if synced := s.copies[partition].synced;",
+				`if covered := s.copies[partition].covered; len(covered) > 0 {
+					newest := covered[len(covered)-1]
+					status.Ranges = append(status.Ranges,
+						state.CheckpointRange{Partition: partition, From: newest.From, To: newest.To})
+				}
+				continue`,
 			),
 			expectedFailure: "checkpoint of partition .* is synced on [01] machines",
 		},
 		{
 			name: "a checkpoint without a late span's update",
-			change: replaceText(
+			change: plantStatement(
 				"internal/assembly/late_spans.go",
 				"r.spanCount += run.GetSpanCount()",
-				"r.spanCount = 0",
+				"return",
 			),
 			expectedFailure: "violations of (P1|P5|counts)",
 		},
 		{
 			name: "ending a link lookup at the limit on skipped links",
-			change: replaceText(
+			change: plantStatement(
 				"internal/assembly/engine_lookup.go",
 				"if next == nil && err == nil {",
-				"if skippedCount > maxSkippedLinks { return nil, nil } else if next == nil && err == nil {",
+				"if skippedCount > maxSkippedLinks { return nil, nil }",
 			),
 			expectedFailure: "violations of P4",
 		},
 		{
 			name: "searching only the own shard for a larger flow",
-			change: replaceText(
+			change: plantStatement(
 				"internal/store/materialize/novelty.go",
 				"subset.MergeMatches(best, matches)",
-				"if shard == w.shardID { subset.MergeMatches(best, matches) }",
+				"if shard != w.shardID { return err }",
 			),
 			expectedFailure: "violations of new",
 		},
 		{
 			name: "applying a report twice",
-			change: replaceText(
+			change: plantValue(
 				"internal/store/registry/reports.go",
-				"] == part.Range.From",
-				"] >= part.Range.From",
+				"m.cursors[partition] == part.Range.From",
+				"m.cursors[partition] >= part.Range.From",
 			),
 			expectedFailure: "violations of counts",
 		},
 		{
 			name:            "acknowledging a Raft entry before the fsync of its traces",
-			change:          replaceText("internal/cluster/raftstore/row_files.go", "f.output.SyncData()", "error(nil)"),
+			change:          plantSkippedCall("internal/cluster/raftstore/row_files.go", "f.output.SyncData()"),
 			expectedFailure: "^durability: .* has lost bytes of a file of traces",
 		},
 		{
 			name: "a snapshot without the files of traces",
-			change: replaceText("internal/cluster/consensus/snapshot.go",
-				"o.offerAttachedRows(ctx, g.rows.NewLocationReader(source))", "error(nil)"),
+			change: plantSkippedCall("internal/cluster/consensus/snapshot.go",
+				"o.offerAttachedRows(ctx, g.rows.NewLocationReader(source))"),
 			expectedFailure: "malformed",
 		},
 		{
 			name: "losing a segment in a merge",
-			change: replaceText(
+			change: plantStatement(
 				"internal/store/registry/segments.go",
-				"slices.Replace(segments, index, index+len(deleted), added...)",
-				"slices.Replace(segments, index-min(index, len(deleted), 1), index+len(deleted), added...)",
+				"m.putManifest(change.Table, slices.Replace(segments, index, index+len(deleted), added...))",
+				"if index > 0 && len(deleted) > 0 { segments, index = slices.Delete(segments, index-1, index), index-1 }",
 			),
 			expectedFailure: "violations of (P2|P3|counts)",
 		},
 		{
 			name: "expiring the traces that a retained group shares",
-			change: replaceText(
+			change: plantValue(
 				"internal/store/registry/retention.go",
 				"before.Add(-m.settings.Lookback)",
 				"before",
 			),
 			expectedFailure: "^verifier: .*representatives",
 		},
-	}
-}
-
-func TestPlantedBugIsCaught(t *testing.T) {
-	correct := buildSimulator(t)
-	for _, bug := range listPlantedBugs() {
-		t.Run(bug.name, func(t *testing.T) {
-			var detection atomic.Pointer[runResult]
-			runSeeds(t, buildSimulator(t, bug.change), 1, maxDetectionSeedCount, func(result runResult) bool {
-				if regexp.MustCompile(bug.expectedFailure).MatchString(result.failure) {
-					detection.CompareAndSwap(nil, &result)
-				}
-				return detection.Load() == nil
-			})
-			result := detection.Load()
-			require.NotNil(t, result, "no seed failed with %q", bug.expectedFailure)
-			require.Empty(t, runSeed(t.Context(), correct, result.seed).failure, "the seed fails without the bug")
-			t.Logf("caught by seed %d: %.300s", result.seed, result.failure)
-		})
 	}
 }

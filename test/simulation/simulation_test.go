@@ -14,7 +14,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,7 +24,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"flowdedup/test/knownissues"
 )
@@ -34,7 +35,7 @@ var (
 	firstSeed = flag.Int("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Int("seed-count", 100, "number of seeds of TestSeeds")
 	nodeCount = flag.Int("nodes", 0, "number of nodes; 0 draws 3 to 6")
-	faults    = flag.String("faults", "mixed", "fault schedule of TestSeeds: mixed, partial-partition or overload")
+	faults    = flag.String("faults", "mixed", "fault schedule of TestSeeds, as for the simulator")
 )
 
 // runResult is the outcome of one seed.
@@ -57,7 +58,16 @@ func (r runResult) checkListingDuration() error {
 	return nil
 }
 
+// cores has an element for each running simulator. The tests wait for it in turns.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 func runSeed(ctx context.Context, program simulator, seed int) runResult {
+	cores <- struct{}{}
+	defer func() { <-cores }()
+	return runProcess(ctx, program, seed)
+}
+
+func runProcess(ctx context.Context, program simulator, seed int) runResult {
 	ctx, cancel := context.WithTimeout(ctx, runTimeout*time.Duration(1+program.nodeCount/50))
 	defer cancel()
 	var stderr bytes.Buffer
@@ -65,7 +75,7 @@ func runSeed(ctx context.Context, program simulator, seed int) runResult {
 	command.Args = []string{
 		"simulator", "-nodes", strconv.Itoa(program.nodeCount), "-faults", program.faults, strconv.Itoa(seed),
 	}
-	command.Env = []string{"GOMAXPROCS=1", "GOGC=off"}
+	command.Env = []string{"GOMAXPROCS=1", "GOGC=off", "PLANTED_BUG=" + program.plantedBug}
 	command.Stderr = &stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	history, err := command.Output()
@@ -81,25 +91,29 @@ func runSeed(ctx context.Context, program simulator, seed int) runResult {
 	return result
 }
 
-// runSeeds runs GOMAXPROCS seeds at a time, and passes the results to visit, concurrently. It starts
-// no further seed after visit has returned false.
+// runSeeds starts a seed whenever it gets a core, and passes the results to visit, concurrently. Once visit has returned
+// false, it ends the remaining runs.
 func runSeeds(t *testing.T, program simulator, first, count int, visit func(runResult) bool) {
-	var runs errgroup.Group
-	runs.SetLimit(runtime.GOMAXPROCS(0))
-	var isDone atomic.Bool
-	for seed := first; seed < first+count && !isDone.Load(); seed++ {
-		runs.Go(func() error {
-			if !visit(runSeed(t.Context(), program, seed)) {
-				isDone.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var runs sync.WaitGroup
+	for seed := first; seed < first+count && ctx.Err() == nil; seed++ {
+		cores <- struct{}{}
+		runs.Go(func() {
+			defer func() { <-cores }()
+			result := runProcess(ctx, program, seed)
+			if ctx.Err() == nil && !visit(result) {
+				cancel()
 			}
-			return nil
 		})
 	}
-	require.NoError(t, runs.Wait())
+	runs.Wait()
 }
 
 func TestSeeds(t *testing.T) {
-	program, directory := buildSimulator(t), t.ArtifactDir()
+	t.Parallel()
+	program, directory := getSimulator(t, *faults), t.ArtifactDir()
+	program.nodeCount = *nodeCount
 	var cpuTime atomic.Int64
 	runSeeds(t, program, *firstSeed, *seedCount, func(result runResult) bool {
 		cpuTime.Add(int64(result.cpuTime))
@@ -120,8 +134,8 @@ func TestSeeds(t *testing.T) {
 
 // TestArchiveSeeds runs a quarter as many seeds as TestSeeds.
 func TestArchiveSeeds(t *testing.T) {
-	program := buildSimulator(t)
-	program.faults = "archive"
+	t.Parallel()
+	program := getSimulator(t, "archive")
 	runSeeds(t, program, *firstSeed, (*seedCount+3)/4, func(result runResult) bool {
 		summary := regexp.MustCompile(`msg=archive .*|ArchivedTraces:\d+`).FindAll(result.history, -1)
 		t.Logf("seed %d: %s", result.seed, summary)
@@ -131,8 +145,8 @@ func TestArchiveSeeds(t *testing.T) {
 }
 
 func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
-	program := buildSimulator(t)
-	program.faults = "partial-partition"
+	t.Parallel()
+	program := getSimulator(t, "partial-partition")
 	for _, size := range []struct{ nodeCount, seedCount int }{{0, 12}, {20, 2}} {
 		program.nodeCount = size.nodeCount
 		runSeeds(t, program, 1, size.seedCount, func(result runResult) bool {
@@ -143,8 +157,9 @@ func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 
 // Each seed has another kind of client. A run fails by itself below the figures that the system is known to reach.
 func TestOverloadIsSurvived(t *testing.T) {
+	t.Parallel()
 	var misses [5]error
-	runSeeds(t, buildOverloadSimulator(t), 1, len(misses), func(result runResult) bool {
+	runSeeds(t, getSimulator(t, "overload"), 1, len(misses), func(result runResult) bool {
 		summary := regexp.MustCompile(`msg=overload .*`).Find(result.history)
 		t.Logf("seed %d: %s", result.seed, summary)
 		if !bytes.Contains(result.history, []byte("msg=targets met=true")) {
@@ -156,16 +171,16 @@ func TestOverloadIsSurvived(t *testing.T) {
 }
 
 func TestClusterCatchesUpDespiteASlowMachine(t *testing.T) {
-	program := buildOverloadSimulator(t)
-	program.faults = "slow-machine"
+	t.Parallel()
+	program := getSimulator(t, "slow-machine")
 	runSeeds(t, program, 1, 2, func(result runResult) bool {
 		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
 	})
 }
 
 func TestPartitionUnderHighLoadDelaysNoHealthyNode(t *testing.T) {
-	program := buildOverloadSimulator(t)
-	program.faults = "busy-failover"
+	t.Parallel()
+	program := getSimulator(t, "busy-failover")
 	result := runSeed(t.Context(), program, 1)
 	require.Empty(t, fmt.Sprintf("%.2000s", result.failure))
 	summary := regexp.MustCompile(`msg=failover .*`).Find(result.history)
@@ -178,20 +193,22 @@ func TestPartitionUnderHighLoadDelaysNoHealthyNode(t *testing.T) {
 }
 
 func TestSeedReplaysItsRun(t *testing.T) {
-	program := buildSimulator(t)
-	var hashes []string
-	for seed := 1; seed <= 8; seed++ {
-		first, second := runSeed(t.Context(), program, seed), runSeed(t.Context(), program, seed)
-		require.Equal(t, first.getHistoryHash(), second.getHistoryHash(), "seed %d", seed)
-		require.NotContains(t, hashes, first.getHistoryHash())
-		hashes = append(hashes, first.getHistoryHash())
+	t.Parallel()
+	var hashes [2][8]string
+	for index := range hashes {
+		runSeeds(t, getSimulator(t, "mixed"), 1, len(hashes[index]), func(result runResult) bool {
+			hashes[index][result.seed-1] = result.getHistoryHash()
+			return true
+		})
 	}
+	require.Equal(t, hashes[0], hashes[1])
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(hashes[0][:]))), len(hashes[0]), "distinct histories")
 }
 
 // These seeds list about 9,000 members of one bucket under small limits.
 func TestBucketOfAHubIsListedAndExpires(t *testing.T) {
 	t.Parallel()
-	program := buildSimulator(t)
+	program := getSimulator(t, "mixed")
 	for _, seed := range []int{41001236, 41007200} {
 		assert.Empty(t, runSeed(t.Context(), program, seed).failure, "seed %d", seed)
 	}
@@ -200,11 +217,11 @@ func TestBucketOfAHubIsListedAndExpires(t *testing.T) {
 // In the seed, two replicas of one node have deleted expired rows ahead of their logs.
 func TestNodeThatWasFullDoesNotExit(t *testing.T) {
 	t.Parallel()
-	assert.Empty(t, runSeed(t.Context(), buildSimulator(t), 52000505).failure)
+	assert.Empty(t, runSeed(t.Context(), getSimulator(t, "mixed"), 52000505).failure)
 }
 
 // The seed has groups of 129 traces, many second windows, a slow network and small limits.
 func TestGroupsWithSecondWindowsAreSealedOnASlowNetwork(t *testing.T) {
 	t.Parallel()
-	require.Empty(t, runSeed(t.Context(), buildSimulator(t), 370).failure)
+	require.Empty(t, runSeed(t.Context(), getSimulator(t, "mixed"), 370).failure)
 }
