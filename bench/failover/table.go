@@ -47,6 +47,7 @@ func (t *table) addSample(sample loadgen.Sample) {
 	for _, status := range t.fleet.ListStatuses() {
 		agentCounts[status.Primary.ID]++
 		t.total.AttemptCount += status.AttemptCount
+		t.total.RepeatCount += status.RepeatCount
 		t.total.CopyCount += status.CopyCount
 		if status.Primary.Zone != status.Zone {
 			remoteCount++
@@ -73,8 +74,10 @@ func (t *table) addSample(sample loadgen.Sample) {
 
 func (t *table) printTotals() {
 	requestCount := float64(max(t.requestCount, 1))
-	fmt.Printf("from the fault on: %s, %d of %d exports failed; for each export %.3f attempts and %.3f second copies\n",
+	fmt.Printf("from the fault on: %s, %d of %d exports failed; for each export "+
+		"%.3f attempts, %.3f repeats and %.3f second copies\n",
 		t.latencies.GetLatency(), t.failureCount, t.requestCount,
 		float64(t.total.AttemptCount-t.totalBefore.AttemptCount)/requestCount,
+		float64(t.total.RepeatCount-t.totalBefore.RepeatCount)/requestCount,
 		float64(t.total.CopyCount-t.totalBefore.CopyCount)/requestCount)
 }

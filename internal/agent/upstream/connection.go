@@ -3,8 +3,12 @@ package upstream
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/platform/model"
@@ -72,6 +76,42 @@ type connection struct {
 	needsMove, isLeaving, isExpired bool
 	// isRetired is true once the connection has left its slot. It closes with its last attempt.
 	isRetired bool
+	// isEndedByNode is true if it has left because the node's process closed it, which a restart does.
+	isEndedByNode bool
+}
+
+// connect calls install, under mutex, once candidate has answered a probe. It closes the connection if that fails.
+func (p *Pool) connect(
+	ctx context.Context, candidate target, timeout time.Duration, install func(*connection) error,
+) error {
+	deadline := time.Now().Add(timeout)
+	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
+	defer cancelDial()
+	session, err := p.config.Dial(dialContext, candidate.Address, candidate.serverName)
+	if err != nil {
+		return err
+	}
+	connectionContext, cancel := context.WithCancel(ctx)
+	c := &connection{
+		pool: p, target: candidate, session: session, createdAt: time.Now(), needsProbe: notify.NewSignal(),
+		maxAge: addJitter(maxConnectionAge), cancel: cancel, minRoundTrip: math.MaxInt64,
+	}
+	err = c.probe(connectionContext, time.Until(deadline))
+	if err == nil {
+		p.mutex.Lock()
+		err = install(c)
+		p.mutex.Unlock()
+	}
+	if err != nil {
+		cancel()
+		session.Close()
+		return err
+	}
+	p.tasks.Go(func() {
+		c.monitor(connectionContext)
+		p.returnAfterRestart(ctx, c)
+	})
+	return nil
 }
 
 // isAvoided, isUsable and hasSpareCapacity require Pool.mutex.
@@ -174,6 +214,7 @@ func (c *connection) retireLocked(cause error) {
 			c.pool.connections[index], c.pool.lastError = nil, cause
 			c.pool.config.Logger.Debug("left a node", "address", c.target.Address, "cause", cause)
 			c.pool.recordConnectionEnd(c)
+			c.isEndedByNode = errors.Is(cause, errEnded) || status.Code(cause) == codes.Unavailable
 		}
 	}
 	c.isRetired = true

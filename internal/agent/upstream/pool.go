@@ -58,17 +58,19 @@ type Config struct {
 
 // Pool keeps an agent's connections and sends requests over them. It is safe for concurrent use.
 type Pool struct {
-	config                  Config
-	tasks                   sync.WaitGroup
-	attempts                *prometheus.CounterVec
-	repeats, mergedRequests prometheus.Counter
-	copyCount               atomic.Int64
-	merger                  merger
+	config         Config
+	tasks          sync.WaitGroup
+	attempts       *prometheus.CounterVec
+	mergedRequests prometheus.Counter
+	copyCount      atomic.Int64
+	merger         merger
 
 	// mutex also guards the mutable fields of every connection.
 	mutex sync.Mutex
 	// An element of connections is nil while its slot is empty.
 	connections [slotCount]*connection
+	// chosen is the latest primary that is not a promoted standby. It may be retired.
+	chosen *connection
 	// learned has the nodes of the latest topology.
 	learned  []target
 	failures map[targetKey]failure
@@ -76,11 +78,11 @@ type Pool struct {
 	suspectZone string
 	suspectedAt time.Time
 	// changed follows each change of a slot or of a connection's state.
-	changed      notify.Broadcast
-	lastError    error
-	latency      recentLatency
-	repeatBudget float64
-	attemptCount int64
+	changed                   notify.Broadcast
+	lastError                 error
+	latency                   recentLatency
+	repeatBudget              float64
+	attemptCount, repeatCount int64
 }
 
 // NewPool returns a Pool. It connects once Run is called.
@@ -90,10 +92,11 @@ func NewPool(config Config) *Pool {
 		config: config, failures: map[targetKey]failure{},
 		repeatBudget: initialRepeatBudget, lastError: errors.New("the first connection is being made"),
 		attempts:       factory.NewCounterVector("attempts_total", "Requests sent to nodes, by outcome.", "outcome"),
-		repeats:        factory.NewCounter("repeats_total", "Slow requests that were also sent to a second node."),
 		mergedRequests: factory.NewCounter("merged_requests_total", "Requests that shared a call with others."),
 		merger:         merger{interval: 4 * maxMergeInterval},
 	}
+	factory.AddCounter("repeats_total", "Slow requests that were also sent to a second node.", nil,
+		func() float64 { return float64(p.GetStatus().RepeatCount) })
 	factory.AddGaugeVector("connection", "1 for each connection to a node.",
 		[]string{"role", "address", "node", "zone"}, p.visitConnections)
 	return p
@@ -127,7 +130,9 @@ type Status struct {
 	ConnectionCount int
 	// AttemptCount counts the finished attempts.
 	AttemptCount int64
-	// CopyCount counts those that may have been saved, apart from one for each request.
+	// RepeatCount counts the attempts that began while another was pending.
+	RepeatCount int64
+	// CopyCount counts the attempts that may have been saved, apart from one for each request.
 	CopyCount int64
 }
 
@@ -135,7 +140,9 @@ type Status struct {
 func (p *Pool) GetStatus() Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	status := Status{Zone: p.config.Zone, AttemptCount: p.attemptCount, CopyCount: p.copyCount.Load()}
+	status := Status{
+		Zone: p.config.Zone, AttemptCount: p.attemptCount, RepeatCount: p.repeatCount, CopyCount: p.copyCount.Load(),
+	}
 	if c := p.findConnection(); c != nil {
 		status.Primary = c.topology.Self
 	}
@@ -232,7 +239,7 @@ func (p *Pool) acquireAlternative(used []*connection, isRepeat bool) *connection
 			return nil
 		}
 		p.repeatBudget--
-		p.repeats.Inc()
+		p.repeatCount++
 	}
 	c.attemptCount++
 	return c

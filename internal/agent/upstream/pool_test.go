@@ -81,6 +81,25 @@ func TestStandbyReplacesAFailedPrimaryAtFirst(t *testing.T) {
 	})
 }
 
+func TestAgentReturnsToItsNodeAfterARollingRestart(t *testing.T) {
+	for range 20 {
+		runWithPool(t, func(t *testing.T, c *fakeCluster) {
+			primary := c.getNode(primarySlot)
+			for _, node := range c.nodes {
+				for _, isDown := range []bool{true, false} {
+					c.withNodes(func(node *fakeNode) { node.isDown = isDown }, node)
+					c.deliverConcurrently(10, 100*time.Millisecond, func(result Result, latency time.Duration) {
+						assert.Equal(t, Acknowledged, result.Outcome)
+						assert.Less(t, latency, time.Second)
+					})
+				}
+				require.Same(t, primary, c.getNode(primarySlot))
+				require.NotEqual(t, "a", c.getNode(standbySlot).Zone)
+			}
+		})
+	}
+}
+
 func TestNodeThatIsSlowFromItsFirstProbeOnDelaysNoRequest(t *testing.T) {
 	for range 20 {
 		synctest.Test(t, func(t *testing.T) {

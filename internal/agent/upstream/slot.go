@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -75,7 +74,7 @@ func (s *slot) run(ctx context.Context) {
 			cancel()
 			continue
 		}
-		if err := s.connect(ctx, *candidate); err != nil {
+		if err := s.pool.connect(ctx, *candidate, s.dialTimeout, s.installConnection); err != nil {
 			s.recordDialFailure(ctx, *candidate, err)
 			failureCount++
 		} else {
@@ -132,6 +131,7 @@ func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.
 	changed = p.changed.WatchNext()
 	if best != nil && s.index == primarySlot && p.isStandbyFor(*best) {
 		p.swapSlots()
+		p.chosen = p.connections[primarySlot]
 		return nil, retryDelay, changed
 	}
 	return best, retryDelay, changed
@@ -162,38 +162,9 @@ func (s *slot) getMaxBackoff() time.Duration {
 	return maxDisconnectedBackoff
 }
 
-// connect replaces the slot's connection only once the new one has answered.
-func (s *slot) connect(ctx context.Context, candidate target) error {
-	p := s.pool
-	deadline := time.Now().Add(s.dialTimeout)
-	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
-	defer cancelDial()
-	session, err := p.config.Dial(dialContext, candidate.Address, candidate.serverName)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	c := &connection{
-		pool: p, target: candidate, session: session, createdAt: time.Now(), needsProbe: notify.NewSignal(),
-		maxAge: addJitter(maxConnectionAge), cancel: cancel, minRoundTrip: math.MaxInt64,
-	}
-	err = c.probe(ctx, time.Until(deadline))
-	if err == nil {
-		err = s.installConnection(c)
-	}
-	if err != nil {
-		cancel()
-		session.Close()
-		return err
-	}
-	p.tasks.Go(func() { c.monitor(ctx) })
-	return nil
-}
-
+// installConnection requires Pool.mutex.
 func (s *slot) installConnection(c *connection) error {
 	p := s.pool
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	previous := p.connections[s.index]
 	if p.rankConnection(s.index, c) >= p.rankConnection(s.index, previous) {
 		return errNoImprovement
@@ -205,12 +176,20 @@ func (s *slot) installConnection(c *connection) error {
 	if previous != nil {
 		previous.retireLocked(errSuperseded)
 	}
-	p.connections[s.index] = c
+	if s.index == primarySlot {
+		p.chosen = c
+	}
+	p.fillSlot(s.index, c)
+	return nil
+}
+
+// fillSlot requires mutex.
+func (p *Pool) fillSlot(index int, c *connection) {
+	p.connections[index] = c
 	p.promoteStandby()
 	p.changed.NotifyAll()
 	p.config.Logger.Debug("connected to a node",
-		"role", slotNames[s.index], "address", c.target.Address, "node", c.topology.Self.ID, "zone", c.topology.Self.Zone)
-	return nil
+		"role", slotNames[index], "address", c.target.Address, "node", c.topology.Self.ID, "zone", c.topology.Self.Zone)
 }
 
 // getDialTimeout is short only if the slot needs a connection and has another target. A node that is busy with the

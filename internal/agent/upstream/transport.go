@@ -1,8 +1,9 @@
 // Package upstream delivers an agent's requests to the nodes of a cluster.
 //
 // A Pool has two slots: a primary, usually in the agent's zone, and a standby in another zone. The standby replaces a
-// primary that fails. Any other move follows the advice of the nodes (package agentapi). The Pool reaches a node only
-// through Session, so nothing outside of grpc.go and frames.go depends on the protocol.
+// primary that fails, until that has restarted. Any other move follows the advice of the nodes
+// (package agentapi). The Pool reaches a node only through Session, so nothing outside of grpc.go and frames.go depends
+// on the protocol.
 //
 // Invariants:
 //   - A failure is a refusal only if no attempt may have been saved.
