@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/query/api"
@@ -120,6 +121,33 @@ func TestFramesFollowLimitsAndAChangeOfTagKeys(t *testing.T) {
 	delete(flowCounts, "during")
 	require.Equal(t, map[string]int{"mixed": 1, "before": 1, "after": 2}, flowCounts)
 	require.Zero(t, sumIngestMetric(cluster, "in_flight_bytes"))
+}
+
+func TestEndlessTemplatesGetAnErrorAndLoseNoSpan(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Flags: []string{"--memory-budget=1GiB"}})
+	start := cluster.WaitUntilTime(time.Now())
+	agent := harness.StartAgent(t, "--endpoint="+cluster.Nodes[0].OTLPGRPC)
+	agent.WaitForMetric(2, "connection")
+	const requestCount, keyCount, repeatCount = 10, 100, 4
+	for request := range requestCount {
+		var spans []harness.Span
+		for index := range keyCount * repeatCount {
+			key := fmt.Sprint(strings.Repeat("key", 300), request, ".", index/repeatCount)
+			spans = append(spans, harness.Span{
+				Trace: harness.NewTraceID(request*keyCount*repeatCount + index), Name: "pay", Attributes: map[string]any{key: 1},
+			})
+		}
+		answer := agent.PostJSON(harness.BuildTraces(spans...))
+		require.Equal(t, []any{http.StatusOK, "{}"}, []any{answer.StatusCode, answer.Body})
+	}
+	require.Regexp(t, `ERROR.*a node refuses templates.*its quota of \d+ bytes`, localcluster.ReadLogTail(agent.LogFile, 100))
+
+	var traceCount int
+	for _, record := range cluster.ReadSealedRecords(start, cluster.WaitUntilTime(time.Now())) {
+		traceCount += int(record.OccurrenceCount)
+	}
+	require.Equal(t, requestCount*keyCount*repeatCount, traceCount)
 }
 
 // passThroughCodec sends a []byte and receives into a *[]byte.

@@ -18,6 +18,8 @@ type frameCall struct {
 	receipt  []byte
 	// isEncoded is true while the payload is the frame.
 	isEncoded bool
+	// isOverQuota is frame.Decoder.IsOverQuota.
+	isOverQuota bool
 }
 
 type frameCounters struct{ summarized, rebuilt atomic.Uint64 }
@@ -46,7 +48,7 @@ func (e *export) decodeFrame(batch *summary.Batch) error {
 		return err
 	}
 	defer decoder.Close()
-	e.frame.receipt = decoder.Receipt
+	e.frame.receipt, e.frame.isOverQuota = decoder.Receipt, decoder.IsOverQuota
 	decoderSize := getEncoderSize(decoder.RequestSize)
 	if err := e.memory.reserveBytes(decoderSize); err != nil {
 		return err

@@ -66,8 +66,11 @@ func (c *topologyCall) buildResponse() (grpcserver.Response, error) {
 	return grpcserver.Response{Message: codec.Encode(topology)}, nil
 }
 
-// addAgentHeaders adds nothing unless the client is an agent, which is one with an arrival deadline.
+// addAgentHeaders adds nothing unless the client is an agent, which sends frames or an arrival deadline.
 func (e *export) addAgentHeaders(fields []hpack.HeaderField) []hpack.HeaderField {
+	if e.frame.isOverQuota {
+		fields = append(fields, hpack.HeaderField{Name: agentapi.ErrorHeader, Value: e.frame.getQuota().DescribeExcess()})
+	}
 	directory := e.receiver.config.Directory
 	if e.arrivalDeadline == 0 || directory == nil {
 		return fields

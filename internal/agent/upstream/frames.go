@@ -20,6 +20,8 @@ type frameSession struct {
 	isOffered atomic.Bool
 	// hasFailed is true once the connection has turned out to lead to several nodes, or a node has not understood a frame.
 	hasFailed atomic.Bool
+	// hasLoggedError is true after the first agentapi.ErrorHeader.
+	hasLoggedError atomic.Bool
 }
 
 func (f *frameSession) isUsable() bool { return f.isOffered.Load() && !f.hasFailed.Load() }
@@ -58,8 +60,17 @@ func (s *grpcSession) sendMessage(ctx context.Context, request grpcclient.Reques
 		if err := errors.Join(protowire.ParseError(size), s.frames.AddReceipt(message, receipt)); err != nil {
 			s.stopFrames(err)
 		}
+		s.logNodeError(response)
 	}
 	return classifyResponse(response, err)
+}
+
+func (s *grpcSession) logNodeError(response grpcclient.Response) {
+	for _, field := range response.Fields {
+		if field.Name == agentapi.ErrorHeader && !s.frames.hasLoggedError.Swap(true) {
+			s.config.Logger.Error("a node refuses templates", "address", s.address, "error", field.Value)
+		}
+	}
 }
 
 func (s *grpcSession) stopFrames(cause error) {

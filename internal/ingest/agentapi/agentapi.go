@@ -31,6 +31,8 @@ const (
 	// LimitedHeader has HashService of each service that a partial success has rejected, separated by spaces. It is absent
 	// if there are more than MaxLimitedServices.
 	LimitedHeader = "flowdedup-limited"
+	// ErrorHeader says why the node has refused definitions of a frame, whose spans it has saved nevertheless.
+	ErrorHeader = "flowdedup-error"
 	// SpooledHeader is "true" if an agent has acknowledged the request from its spool.
 	SpooledHeader = "flowdedup-spooled"
 )

@@ -23,6 +23,8 @@ type Decoder struct {
 	RequestSize int
 	// Receipt is for the sender's Session.AddReceipt. It stays valid after Close.
 	Receipt []byte
+	// IsOverQuota is true if Input.Quota has kept a definition out of the dictionary.
+	IsOverQuota bool
 
 	allocator otlp.Allocator
 	batch     *summary.Batch
@@ -75,7 +77,7 @@ func (d *Decoder) Close() {
 	clear(d.entries)
 	d.reader.Release()
 	d.allocator, d.batch, d.target, d.listing, d.body = nil, nil, nil, nil, nil
-	d.definitions, d.hasExternalEntries = nil, false
+	d.definitions, d.hasExternalEntries, d.IsOverQuota = nil, false, false
 	decoders.Put(d)
 }
 
@@ -100,7 +102,9 @@ func (d *Decoder) open(store *Store, input Input) error {
 		known = d.target.getEntries()
 	}
 	return d.resolveEntries(known, func(use role, content []byte) *entry {
-		return store.internEntry(d.target, use, content, input.Quota, &d.validator)
+		found, isOverQuota := store.internEntry(d.target, use, content, input.Quota, &d.validator)
+		d.IsOverQuota = d.IsOverQuota || isOverQuota
+		return found
 	})
 }
 

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
@@ -71,6 +72,13 @@ type entry struct {
 
 // Quota bounds the entries that one client adds to a Store. It is safe for concurrent use.
 type Quota struct{ limiter *rate.Limiter }
+
+// DescribeExcess returns the message for a client whose frame has Decoder.IsOverQuota.
+func (q Quota) DescribeExcess() string {
+	return fmt.Sprintf("the connection has defined more than its quota of %d bytes of templates in %s, so further spans "+
+		"are saved without one, at a higher cost: look for span names or attribute keys that contain IDs",
+		q.limiter.Burst(), quotaPeriod)
+}
 
 // NewStore returns a store of up to memoryBudget bytes, or of its largest size for zero. newDictionary is
 // otlp.Dictionaries.NewDictionary of the process that writes the log.
@@ -144,22 +152,23 @@ func (s *Store) getOpenDictionary(rules model.EpochRules) *dictionary {
 // is invalid or exceeds quota or the dictionary.
 func (s *Store) internEntry(
 	target *dictionary, use role, content []byte, quota Quota, validator *otlp.Validator,
-) *entry {
+) (found *entry, isOverQuota bool) {
 	hash := maphash.Bytes(s.hashSeed, content) + uint64(use)
 	target.mutex.RLock()
-	found := target.entriesByHash[hash]
+	found = target.entriesByHash[hash]
 	target.mutex.RUnlock()
-	if found == nil && target.GetSize() < s.dictionarySize &&
-		quota.limiter.AllowN(time.Now(), len(content)+otlp.EntryOverhead) {
+	isNew := found == nil && target.GetSize() < s.dictionarySize
+	isOverQuota = isNew && !quota.limiter.AllowN(time.Now(), len(content)+otlp.EntryOverhead)
+	if isNew && !isOverQuota {
 		added := &entry{role: use, content: bytes.Clone(content)}
 		if added.validate(validator) {
 			found = target.addEntry(hash, added)
 		}
 	}
 	if found == nil || found.role != use || !bytes.Equal(found.content, content) {
-		return &entry{role: use, content: content}
+		return &entry{role: use, content: content}, isOverQuota
 	}
-	return found
+	return found, false
 }
 
 func (e *entry) validate(validator *otlp.Validator) (isValid bool) {
