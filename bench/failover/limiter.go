@@ -46,6 +46,7 @@ func (l *limiter) setLimit(index, pid int, limit float64) {
 	defer l.mutex.Unlock()
 	usedTime, _ := getCPUTime(pid)
 	process := &l.processes[index]
+	process.isStopped = process.isStopped && process.pid == pid
 	process.pid, process.limit, process.usedTime, process.credit = pid, limit, usedTime, 0
 }
 

@@ -48,6 +48,7 @@ func (t *table) addSample(sample loadgen.Sample) {
 		agentCounts[status.Primary.ID]++
 		t.total.AttemptCount += status.AttemptCount
 		t.total.RepeatCount += status.RepeatCount
+		t.total.DialCount += status.DialCount
 		t.total.CopyCount += status.CopyCount
 		if status.Primary.Zone != status.Zone {
 			remoteCount++
@@ -75,9 +76,9 @@ func (t *table) addSample(sample loadgen.Sample) {
 func (t *table) printTotals() {
 	requestCount := float64(max(t.requestCount, 1))
 	fmt.Printf("from the fault on: %s, %d of %d exports failed; for each export "+
-		"%.3f attempts, %.3f repeats and %.3f second copies\n",
+		"%.3f attempts, %.3f repeats and %.3f second copies; %d new connections\n",
 		t.latencies.GetLatency(), t.failureCount, t.requestCount,
 		float64(t.total.AttemptCount-t.totalBefore.AttemptCount)/requestCount,
 		float64(t.total.RepeatCount-t.totalBefore.RepeatCount)/requestCount,
-		float64(t.total.CopyCount-t.totalBefore.CopyCount)/requestCount)
+		float64(t.total.CopyCount-t.totalBefore.CopyCount)/requestCount, t.total.DialCount-t.totalBefore.DialCount)
 }

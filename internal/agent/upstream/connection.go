@@ -97,11 +97,12 @@ func (p *Pool) connect(
 		maxAge: addJitter(maxConnectionAge), cancel: cancel, minRoundTrip: math.MaxInt64,
 	}
 	err = c.probe(connectionContext, time.Until(deadline))
+	p.mutex.Lock()
+	p.dialCount++
 	if err == nil {
-		p.mutex.Lock()
 		err = install(c)
-		p.mutex.Unlock()
 	}
+	p.mutex.Unlock()
 	if err != nil {
 		cancel()
 		session.Close()
@@ -157,6 +158,9 @@ func (c *connection) export(ctx context.Context, payload Payload) Result {
 func (c *connection) applyAcknowledgement(result Result) {
 	if result.Arrival > c.estimateClock() {
 		c.clockTime, c.clockReadAt = result.Arrival, time.Now()
+	}
+	if !c.topology.IsAvailable {
+		c.needsProbe.NotifyOne()
 	}
 	if rand.Float64() < result.LeaveRate*min(time.Since(c.respondedAt), maxProbeInterval).Seconds() {
 		c.needsMove = true

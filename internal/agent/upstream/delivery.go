@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -72,7 +73,7 @@ func (d *delivery) runRounds(ctx context.Context, roundCount int) Result {
 	if roundCount == 0 {
 		p.addRepeatBudget(repeatShare)
 	}
-	for {
+	for d.waitForBackoff(ctx) {
 		first, changed, err := p.acquireConnection()
 		if err != nil {
 			if roundCount == 0 || d.result.Outcome != Unconfirmed {
@@ -84,33 +85,43 @@ func (d *delivery) runRounds(ctx context.Context, roundCount int) Result {
 			continue
 		}
 		d.runRound(ctx, first)
+		p.recordRound(d.result, d.hasSpareCapacity)
 		if d.result.Outcome == Acknowledged || d.result.Outcome == Rejected || !d.waitForRetry(ctx, roundCount) {
 			return d.getFinalResult()
 		}
 		roundCount++
 	}
+	return d.getFinalResult()
 }
 
 func (d *delivery) mayRetry() bool { return d.MayRetry != nil && d.MayRetry() }
 
+// getRetryDelay returns the longest delay after result, which has followed roundCount other rounds.
+func getRetryDelay(result Result, hasSpareCapacity bool, roundCount int) time.Duration {
+	delay := getBackoff(firstRetryDelay, roundCount, maxRetryDelay)
+	if result.Outcome == Limited || !hasSpareCapacity {
+		return max(delay, result.RetryDelay*4/3)
+	}
+	return delay
+}
+
+// getRemainingRetryTime returns the time within which a retry must start.
+func (d *delivery) getRemainingRetryTime(ctx context.Context) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	switch {
+	case !hasDeadline:
+		return math.MaxInt64
+	case d.hasSpareCapacity:
+		return time.Until(deadline) - minAttemptDuration
+	}
+	return time.Until(deadline) - minOverloadAttemptDuration
+}
+
 // waitForRetry reports whether another round follows. It shortens the last delay to fit the deadline.
 func (d *delivery) waitForRetry(ctx context.Context, roundCount int) bool {
-	delay := getBackoff(firstRetryDelay, roundCount, maxRetryDelay)
-	if d.result.Outcome == Limited || !d.hasSpareCapacity {
-		delay = max(delay, d.result.RetryDelay*4/3)
-	}
-	delay = addJitter(delay)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		remaining := time.Until(deadline) - minAttemptDuration
-		if !d.hasSpareCapacity {
-			remaining = time.Until(deadline) - minOverloadAttemptDuration
-		}
-		if remaining < firstRetryDelay {
-			return false
-		}
-		delay = min(delay, remaining)
-	}
-	return d.mayRetry() && host.Sleep(ctx, delay) == nil && d.mayRetry()
+	remaining := d.getRemainingRetryTime(ctx)
+	delay := min(addJitter(getRetryDelay(d.result, d.hasSpareCapacity, roundCount)), remaining)
+	return remaining >= firstRetryDelay && d.mayRetry() && host.Sleep(ctx, delay) == nil && d.mayRetry()
 }
 
 // isComplete reports whether result has saved every valid span.

@@ -39,9 +39,9 @@ var (
 // fakeNode is a node of a fakeCluster, whose mutex guards it.
 type fakeNode struct {
 	agentapi.Node
-	isSilent, isDown, isDraining, isOverloaded bool
-	clusterID                                  uint64
-	latency, probeDelay                        time.Duration
+	isSilent, isDown, isDraining, isOverloaded, isRefusing bool
+	clusterID                                              uint64
+	latency, probeDelay                                    time.Duration
 	// results has the next results of Export. The last one repeats.
 	results      []Result
 	exportCount  int
@@ -186,6 +186,9 @@ func (s *fakeSession) Export(ctx context.Context, payload Payload, arrivalDeadli
 		node.exportCount, node.lastDeadline, result = node.exportCount+1, arrivalDeadline, node.results[0]
 		s.payloads = append(s.payloads, string(payload.Data))
 		result.Arrival = getClusterTime()
+		if node.isRefusing {
+			result = refusal
+		}
 		if node.isDraining {
 			result.LeaveRate = 1
 		}
@@ -205,10 +208,10 @@ func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
 	s.withNodes(func(*fakeNode) { s.probeCount++ }, s.node)
 	topology := agentapi.Topology{
 		ClusterID: self.clusterID, Time: getClusterTime(), Window: testWindow, Self: self.Node,
-		IsAvailable: !self.isDraining, IsOverloaded: self.isOverloaded, FrameVersion: 1,
+		IsAvailable: !self.isDraining && !self.isRefusing, IsOverloaded: self.isOverloaded, FrameVersion: 1,
 	}
 	s.withNodes(func(node *fakeNode) {
-		if !node.isDraining && self.clusterID == testClusterID {
+		if !node.isDraining && !node.isRefusing && self.clusterID == testClusterID {
 			topology.Nodes = append(topology.Nodes, node.Node)
 		}
 	})

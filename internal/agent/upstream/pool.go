@@ -74,15 +74,18 @@ type Pool struct {
 	// learned has the nodes of the latest topology.
 	learned  []target
 	failures map[targetKey]failure
+	// backoff is nil unless the nodes refuse. search is the history of the dials that have reached such nodes.
+	backoff *refusalBackoff
+	search  failure
 	// suspectZone is that of the node that has last failed, at suspectedAt.
 	suspectZone string
 	suspectedAt time.Time
 	// changed follows each change of a slot or of a connection's state.
-	changed                   notify.Broadcast
-	lastError                 error
-	latency                   recentLatency
-	repeatBudget              float64
-	attemptCount, repeatCount int64
+	changed                              notify.Broadcast
+	lastError                            error
+	latency                              recentLatency
+	repeatBudget                         float64
+	attemptCount, repeatCount, dialCount int64
 }
 
 // NewPool returns a Pool. It connects once Run is called.
@@ -128,6 +131,8 @@ type Status struct {
 	// Primary is zero without a connection.
 	Primary         agentapi.Node
 	ConnectionCount int
+	// DialCount counts the dials that have succeeded.
+	DialCount int64
 	// AttemptCount counts the finished attempts.
 	AttemptCount int64
 	// RepeatCount counts the attempts that began while another was pending.
@@ -141,7 +146,8 @@ func (p *Pool) GetStatus() Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	status := Status{
-		Zone: p.config.Zone, AttemptCount: p.attemptCount, RepeatCount: p.repeatCount, CopyCount: p.copyCount.Load(),
+		Zone: p.config.Zone, DialCount: p.dialCount,
+		AttemptCount: p.attemptCount, RepeatCount: p.repeatCount, CopyCount: p.copyCount.Load(),
 	}
 	if c := p.findConnection(); c != nil {
 		status.Primary = c.topology.Self
@@ -197,9 +203,11 @@ func (p *Pool) findConnection(excluded ...*connection) (best *connection) {
 }
 
 // promoteStandby exchanges the slots if only the standby is usable. The standbys of a node's agents are spread over the
-// other zones, whereas the rest of its zone may lack the capacity for them. It requires mutex.
+// other zones, whereas the rest of its zone may lack the capacity for them. It undoes that if the standby refuses as well.
+// It requires mutex.
 func (p *Pool) promoteStandby() {
-	if best := p.findConnection(); best != nil && best == p.connections[standbySlot] {
+	best, standby := p.findConnection(), p.connections[standbySlot]
+	if standby != nil && (best == standby || standby == p.chosen && !standby.isAvoided() && !best.isUsable()) {
 		p.swapSlots()
 	}
 }
@@ -252,13 +260,15 @@ func (p *Pool) addRepeatBudget(amount float64) {
 }
 
 // requestProbes follows a sign that the known state of suspect, which may be retired, or of an alternative is
-// out of date.
-func (p *Pool) requestProbes(suspect *connection) {
-	suspect.needsProbe.NotifyOne()
+// out of date. hasRefused means that suspect has answered with a refusal, which may agree with its known state.
+func (p *Pool) requestProbes(suspect *connection, hasRefused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if !hasRefused || suspect.hasSpareCapacity() {
+		suspect.needsProbe.NotifyOne()
+	}
 	for _, c := range p.connections {
-		if c != nil {
+		if c != nil && c != suspect {
 			c.needsProbe.NotifyOne()
 		}
 	}

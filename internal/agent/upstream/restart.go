@@ -2,25 +2,29 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"flowdedup/internal/platform/host"
 )
 
-// The agent dials a restarting node after a restartPollDivisor-th of the time for which that has been gone.
-const restartPollDivisor = 8
+// The agent dials a restarting node after a part of the time for which that has been gone. The part is larger once the
+// node answers, because each dial then costs it a handshake.
+const closedPortDivisor, openPortDivisor = 8, 2
 
 // returnAfterRestart makes the node of ended the primary again once it accepts spans, unless the agent has chosen
 // another. A rolling restart then keeps the division of the agents. Otherwise they would gather on the last nodes faster
 // than the nodes can divide them again (journal/agent-balancing.md).
 func (p *Pool) returnAfterRestart(ctx context.Context, ended *connection) {
-	for endedAt := time.Now(); p.isAwaited(ended); {
-		delay := max(time.Since(endedAt)/restartPollDivisor, firstTargetBackoff)
-		if host.Sleep(ctx, addJitter(delay)) != nil {
+	endedAt, divisor := time.Now(), time.Duration(closedPortDivisor)
+	for p.isAwaited(ended) {
+		err := host.Sleep(ctx, addJitter(max(time.Since(endedAt)/divisor, firstTargetBackoff)))
+		if err != nil || !p.isAwaited(ended) {
 			return
 		}
-		if p.isAwaited(ended) {
-			_ = p.connect(ctx, ended.target, maxDialTimeout, func(c *connection) error { return p.restorePrimary(ended, c) })
+		err = p.connect(ctx, ended.target, maxDialTimeout, func(c *connection) error { return p.restorePrimary(ended, c) })
+		if errors.Is(err, errNoImprovement) {
+			divisor = openPortDivisor
 		}
 	}
 }

@@ -23,8 +23,9 @@ type attempt struct {
 	startedAt  time.Time
 	isRepeat   bool
 	// result is valid once the attempt has passed round.finished.
-	result    Result
-	hasFailed bool
+	result Result
+	// hasFailed and hasRefused are set by finishAttempt. The latter requires an answer of the node.
+	hasFailed, hasRefused bool
 }
 
 // round is a first attempt, and those that replace it while it is slow or after it has failed.
@@ -75,7 +76,7 @@ func (r *round) startAttempt(ctx context.Context, c *connection) {
 
 // startAlternative follows a sign that the latest attempt will not succeed soon.
 func (r *round) startAlternative(ctx context.Context) {
-	r.pool.requestProbes(r.attempts[0].connection)
+	r.pool.requestProbes(r.attempts[0].connection, r.attempts[0].hasRefused)
 	isFinal := len(r.attempts) > r.pendingCount && r.result.Outcome != Refused && r.result.Outcome != Unconfirmed
 	if isFinal || r.pendingCount == slotCount || len(r.attempts) == maxRoundAttemptCount {
 		return
@@ -94,6 +95,7 @@ func (r *round) finishAttempt(last *attempt) {
 	r.addResult(last, len(r.attempts) == r.pendingCount)
 	r.pendingCount--
 	last.hasFailed = last.result.Outcome == Refused || last.result.Outcome == Unconfirmed
+	last.hasRefused = last.result.Outcome == Refused && last.result.RetryDelay > 0
 	if last.result.Outcome != Acknowledged {
 		return
 	}

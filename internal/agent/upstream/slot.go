@@ -103,6 +103,9 @@ func (s *slot) waitForFirstPrimary(ctx context.Context) {
 // the time after which, and a channel after whose closing, there may be one.
 func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.Duration, changed <-chan struct{}) {
 	p := s.pool
+	if delay, changed := s.getSearchDelay(); delay > 0 {
+		return nil, delay, changed
+	}
 	var candidates []target
 	if s.getRank() > endpointRank {
 		candidates = p.listEndpointTargets(ctx)
@@ -137,6 +140,12 @@ func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.
 	return best, retryDelay, changed
 }
 
+func (s *slot) getSearchDelay() (delay time.Duration, changed <-chan struct{}) {
+	s.pool.mutex.Lock()
+	defer s.pool.mutex.Unlock()
+	return s.pool.getSearchDelay(s.pool.connections[s.index]), s.pool.changed.WatchNext()
+}
+
 func (s *slot) getRank() int {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
@@ -166,6 +175,9 @@ func (s *slot) getMaxBackoff() time.Duration {
 func (s *slot) installConnection(c *connection) error {
 	p := s.pool
 	previous := p.connections[s.index]
+	if !c.topology.IsAvailable {
+		p.recordRefusingNode()
+	}
 	if p.rankConnection(s.index, c) >= p.rankConnection(s.index, previous) {
 		return errNoImprovement
 	}
@@ -186,6 +198,9 @@ func (s *slot) installConnection(c *connection) error {
 // fillSlot requires mutex.
 func (p *Pool) fillSlot(index int, c *connection) {
 	p.connections[index] = c
+	if c.hasSpareCapacity() {
+		p.endBackoff()
+	}
 	p.promoteStandby()
 	p.changed.NotifyAll()
 	p.config.Logger.Debug("connected to a node",

@@ -58,7 +58,7 @@ type Topology struct {
 	// IsAvailable is false while the node refuses every request or drains.
 	IsAvailable  bool
 	IsOverloaded bool
-	// Nodes is a sample of the live members that do not drain, in the order in which the agent should try them.
+	// Nodes is a sample of the live members that neither drain nor refuse, in the order in which to try them.
 	Nodes []Node
 	// FrameVersion is that of the frames that the node takes, or zero. TagKeys then has the cluster's current ones.
 	FrameVersion int

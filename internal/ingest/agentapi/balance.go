@@ -62,6 +62,8 @@ func (l *Load) getCapacity() float64 { return float64(l.CoreCount) * l.Efficienc
 type report struct {
 	Node
 	Load Load
+	// IsRefusing is true while the node refuses every request. No agent is sent to it then.
+	IsRefusing bool
 }
 
 // zoneLoad has sums over the nodes of a zone. healthyCapacity weights each node by balance.getHealth.
@@ -152,7 +154,7 @@ func (b *balance) drawSample(getFactor func(report) float64) []Node {
 	}
 	tickets := make([]ticket, 0, len(b.reports))
 	for index, node := range b.reports {
-		if factor := getFactor(node); factor > 0 {
+		if factor := getFactor(node); factor > 0 && !node.IsRefusing {
 			tickets = append(tickets, ticket{index, rand.ExpFloat64() / (factor * node.Load.getCapacity() * b.getHealth(node))})
 		}
 	}

@@ -53,7 +53,7 @@ func newModelCluster() *modelCluster {
 
 func (c *modelCluster) addNode(index int) *modelNode {
 	node := Node{ID: model.NodeID(fmt.Sprint(index)), Zone: getModelZone(index)}
-	c.nodes[node.ID] = &modelNode{report: report{node, Load{CoreCount: 4, Efficiency: 1}}, capacity: modelCapacity}
+	c.nodes[node.ID] = &modelNode{report: report{Node: node, Load: Load{CoreCount: 4, Efficiency: 1}}, capacity: modelCapacity}
 	return c.nodes[node.ID]
 }
 

@@ -66,7 +66,7 @@ type Directory struct {
 // NewDirectory lets the other members learn of this node. The caller must call Run.
 func NewDirectory(config DirectoryConfig) *Directory {
 	d := &Directory{config: config, peers: map[model.Process]peer{}}
-	d.self = report{config.Self, Load{CoreCount: config.CoreCount, Efficiency: 1}}
+	d.self = report{Node: config.Self, Load: Load{CoreCount: config.CoreCount, Efficiency: 1}}
 	d.balance.Store(newBalance(nil))
 	d.leaveRate.Store(new(0.0))
 	exchangeMethod.Handle(config.Network, func(_ context.Context, message *exchangeMessage) (*exchangeMessage, error) {
@@ -147,9 +147,10 @@ func isAvailable(current *state.State, id model.NodeID) bool {
 }
 
 func (d *Directory) updateBalance(previous, current Totals, elapsed time.Duration) {
-	members := d.config.View.GetState()
+	members, isAccepting := d.config.View.GetState(), d.config.IsAccepting()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.self.IsRefusing = !isAccepting
 	d.self.Load.addInterval(previous, current, elapsed)
 	var reports []report
 	for process, known := range d.peers {
