@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -108,6 +109,37 @@ func TestArchivedTraceIsReadableUntilItExpires(t *testing.T) {
 	require.Contains(t, body, "the archive starts at")
 }
 
+func TestSettlementGetsAllItsArchivedRepeatsWhileANodeIsKilled(t *testing.T) {
+	t.Parallel()
+	const paymentCount, order, absent, settlement = 10_000, 10_001, 10_002, 10_003
+	g := startLinkGraph(t, harness.Options{
+		Lookback: archiveLookback, Flags: []string{"--archive-url=file://" + t.TempDir()},
+	})
+	payments := []harness.Span{g.makeRepeat(1, order)}
+	for _, number := range listNumbers(2, paymentCount-1) {
+		payments = append(payments, g.makeRepeat(number))
+	}
+	g.sendSpans(g.makeRepeat(order))
+	for spans := range slices.Chunk(payments, 500) {
+		g.sendSpans(spans...)
+	}
+	waitForRelease(t, g.Cluster, g.lastArrival)
+	g.sendSpans(g.makeRare(settlement, append(listNumbers(1, paymentCount), absent)...))
+	g.waitUntilStored(settlement)
+	g.Nodes[0].Kill()
+	harness.WaitUntil(t, func(context.Context) error {
+		if count := len(g.findRecord(settlement).TraceIDs); count < paymentCount+2 {
+			return fmt.Errorf("the group has %d members", count)
+		}
+		return nil
+	})
+	group := g.readGroup(settlement)
+	require.ElementsMatch(t, append(listNumbers(1, order), settlement), group.members)
+	require.Equal(t, []int{absent}, group.unresolved)
+	require.False(t, group.IsTruncated)
+	waitForTrace(t, g.Cluster, api.StoredTrace, payments[1:2])
+}
+
 func startWithS3(t *testing.T) (*harness.Cluster, *harness.S3Server) {
 	server := harness.StartS3Server(t)
 	c := harness.Start(t, harness.Options{
@@ -123,7 +155,9 @@ func startWithS3(t *testing.T) (*harness.Cluster, *harness.S3Server) {
 func TestSlowAndFailingS3MissesNothingWhileANodeIsKilled(t *testing.T) {
 	t.Parallel()
 	c, server := startWithS3(t)
-	load := c.StartLoad(func(_ *loadgen.Config, checks *verify.Config) { checks.HasArchive = true })
+	load := c.StartLoad(func(config *loadgen.Config, checks *verify.Config) {
+		config.OldLinkFraction, checks.HasArchive = 0.5, true
+	})
 	server.Delay.Store(int64(500 * time.Millisecond))
 	c.WaitUntilTime(load.WaitForAcknowledgements(c.Nodes...).Add(c.Bucket))
 	server.IsFailing.Store(true)

@@ -59,6 +59,7 @@ type Service struct {
 	config                       Config
 	uploadSlots, readSlots       *semaphore.Weighted
 	uploadedBytes, uploadedCount prometheus.Counter
+	skippedCount                 prometheus.Counter
 
 	mutex sync.Mutex
 	// uploaded and failure are those of state.ArchiveStatus. Only Run changes them.
@@ -73,6 +74,7 @@ func New(config Config) *Service {
 		config: config, uploadSlots: semaphore.NewWeighted(maxUploadCount), readSlots: semaphore.NewWeighted(maxReadCount),
 		uploadedBytes: factory.NewCounter("uploaded_bytes_total", "Size of the objects that this node has written."),
 		uploadedCount: factory.NewCounter("uploaded_objects_total", "Objects that this node has written."),
+		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that found an object missing or damaged."),
 	}
 	factory.AddGauge("missed_seconds", "Length of the periods within the retention that the archive has missed.",
 		s.sumMissedSeconds)

@@ -1,18 +1,18 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/bloom"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -23,12 +23,34 @@ const (
 	groupSize = 64
 	// sectionsPerPartition divides a period's records by hash, so that a lookup reads about 1/8,000 of them.
 	sectionsPerPartition = 32
-	// concurrentPeriodCount is the number of periods that one search reads at a time.
-	concurrentPeriodCount = 64
 )
 
 // getSection uses the low bits of the hash, because the high ones select the partition.
 func getSection(id *model.TraceID) int { return int(xxh3.Hash(id[:]) % sectionsPerPartition) }
+
+// getFilterHash is independent of the hash that selects the partition and the section.
+func getFilterHash(id *model.TraceID) uint64 { return xxh3.HashSeed(id[:], 1) }
+
+// countSections returns the number of sections with records in the index object of group. As many filters follow them.
+func countSections(current *state.State, group int) int {
+	return min(groupSize, current.Settings.PartitionCount-group*groupSize) * sectionsPerPartition
+}
+
+// buildFilter returns the filter of the trace IDs of records, which is empty if they are.
+func buildFilter(records assembly.Records) bloom.Filter {
+	var hashes []uint64
+	for id := range records.IterateRecords {
+		hashes = append(hashes, getFilterHash(id))
+	}
+	if len(hashes) == 0 {
+		return nil
+	}
+	filter := bloom.NewFilter(len(hashes))
+	for _, hash := range hashes {
+		filter.AddHash(hash)
+	}
+	return filter
+}
 
 // uploadIndex writes an object with the records of the partitions of target.Group.
 // The table comes first and needs all sizes, so the sections wait in a file.
@@ -62,11 +84,11 @@ func (s *Service) uploadIndex(ctx context.Context, current *state.State, target 
 func (s *Service) writeSections(
 	ctx context.Context, current *state.State, target object, output io.Writer,
 ) (table []byte, size int64, _ error) {
-	name, first := target.getName(current), target.Group*groupSize
-	end := min(first+groupSize, current.Settings.PartitionCount)
-	size = int64(end-first) * sectionsPerPartition * entrySize
+	name, sectionCount := target.getName(current), countSections(current, target.Group)
+	size = 2 * int64(sectionCount) * entrySize
 	var sections [sectionsPerPartition][]byte
-	for partition := first; partition < end; partition++ {
+	var filters [][]byte
+	for partition := target.Group * groupSize; len(filters) < sectionCount; partition++ {
 		records, err := s.config.Assembly.CopyRecords(ctx, model.Partition(partition), target.Period, nil)
 		if err != nil {
 			return nil, 0, err
@@ -79,6 +101,7 @@ func (s *Service) writeSections(
 		sorted := records[:0]
 		for index, section := range sections {
 			table = appendEntry(table, name, len(table)/entrySize, size, section)
+			filters = append(filters, buildFilter(section))
 			sorted, size, sections[index] = append(sorted, section...), size+int64(len(section)), section[:0]
 		}
 		_, err = output.Write(sorted)
@@ -87,63 +110,9 @@ func (s *Service) writeSections(
 			return nil, 0, err
 		}
 	}
-	return table, size, nil
-}
-
-// FindRecords returns the records of id in the periods that overlap timeRange, which must be within the archive and
-// closed. Periods that the archive has missed are skipped. It
-// calls recordProgress, concurrently, for each period that it has read.
-func (s *Service) FindRecords(
-	ctx context.Context, current *state.State, id model.TraceID, timeRange model.TimeRange, recordProgress func(),
-) (assembly.Records, error) {
-	var results []*assembly.Records
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(concurrentPeriodCount)
-	for start := timeRange.From; start < timeRange.To && ctx.Err() == nil; start = current.GetArchivePeriod(start).To {
-		period, result := current.GetArchivePeriod(start), new(assembly.Records)
-		if len(current.Archive.ListMissed(period)) > 0 {
-			continue
-		}
-		results = append(results, result)
-		reads.Go(func() (err error) {
-			if *result, err = s.readPeriod(ctx, current, id, period, timeRange.To); err == nil {
-				recordProgress()
-			}
-			return err
-		})
+	for _, filter := range filters {
+		table, size = appendEntry(table, name, len(table)/entrySize, size, filter), size+int64(len(filter))
 	}
-	isCancelled := ctx.Err()
-	if err := cmp.Or(reads.Wait(), isCancelled); err != nil {
-		return nil, err
-	}
-	var records assembly.Records
-	for _, result := range results {
-		records = append(records, *result...)
-	}
-	return records, nil
-}
-
-// readPeriod reads a period that is not uploaded yet from the checkpoints, up to end.
-func (s *Service) readPeriod(
-	ctx context.Context, current *state.State, id model.TraceID, period model.TimeRange, end model.Time,
-) (records assembly.Records, _ error) {
-	partition := id.GetPartition(current.Settings.PartitionCount)
-	var checkpointError error
-	if period.From >= current.Archive.Cursor {
-		closed := model.TimeRange{From: period.From, To: min(period.To, end)}
-		if records, checkpointError = s.config.Assembly.CopyRecords(ctx, partition, closed, &id); checkpointError == nil {
-			return records, nil
-		}
-	}
-	name := object{Period: period, Group: int(partition) / groupSize}.getName(current)
-	section, _, err := s.readSection(ctx, name, int(partition)%groupSize*sectionsPerPartition+getSection(&id))
-	if err != nil {
-		return nil, cmp.Or(checkpointError, err)
-	}
-	for recordID, record := range assembly.Records(section).IterateRecords {
-		if *recordID == id {
-			records = append(records, record...)
-		}
-	}
-	return records, nil
+	_, err := output.Write(slices.Concat(filters...))
+	return table, size, err
 }

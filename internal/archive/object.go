@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"io/fs"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // object identifies an object of a period: the logs of Stream or, if that is zero, the index of a Group of partitions.
@@ -36,6 +40,8 @@ const (
 	formatVersion = 1
 	// maxSectionSize keeps a damaged entry from causing a large allocation.
 	maxSectionSize = 256 << 20
+	// maxJoinedSize limits a read of several sections. S3 transfers that much in about the latency of a request.
+	maxJoinedSize = 512 << 10
 )
 
 // appendEntry appends the entry with index of the object with name, for section at offset.
@@ -46,20 +52,61 @@ func appendEntry(table []byte, name string, index int, offset int64, section []b
 	return binary.LittleEndian.AppendUint32(table, crc32.Update(seed, crc32.IEEETable, section))
 }
 
-// readSection verifies and returns the section of the entry with index, and the offset of its end.
-func (s *Service) readSection(ctx context.Context, name string, index int) (section []byte, end int64, err error) {
-	entry, err := s.readRange(ctx, name, int64(index)*entrySize, entrySize)
+// errDamaged is the error for a section that fails its checksum.
+var errDamaged = errors.New("is damaged")
+
+// isPermanent reports whether err is of an object that is missing or damaged, so that a retry cannot succeed.
+func isPermanent(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, epochlog.ErrMissing) ||
+		errors.Is(err, io.EOF)
+}
+
+// entry is an encoded element of a table.
+type entry []byte
+
+func (e entry) getOffset() int64 { return int64(binary.LittleEndian.Uint64(e)) }
+
+func (e entry) getEnd() int64 { return e.getOffset() + int64(binary.LittleEndian.Uint32(e[8:])) }
+
+// visitSections verifies the sections of the entries with indexes, which ascend, and passes each to visit with the
+// offset of its end. It reads nearby sections together.
+func (s *Service) visitSections(
+	ctx context.Context, name string, indexes []int, visit func(index int, section []byte, end int64),
+) error {
+	first := indexes[0]
+	table, err := s.readRange(ctx, name, int64(first)*entrySize, (indexes[len(indexes)-1]-first+1)*entrySize)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	offset, size := int64(binary.LittleEndian.Uint64(entry)), int(binary.LittleEndian.Uint32(entry[8:]))
-	if size > 0 && size <= maxSectionSize {
-		section, err = s.readRange(ctx, name, offset, size)
+	getEntry := func(index int) entry { return table[(index-first)*entrySize:][:entrySize] }
+	for len(indexes) > 0 {
+		start, end, count := getEntry(indexes[0]).getOffset(), getEntry(indexes[0]).getEnd(), 1
+		for ; count < len(indexes); count++ {
+			next := getEntry(indexes[count])
+			if next.getOffset() < end || next.getEnd() < next.getOffset() || next.getEnd()-start > maxJoinedSize {
+				break
+			}
+			end = next.getEnd()
+		}
+		var data []byte
+		if start < 0 || end < start || end-start > maxSectionSize {
+			return fmt.Errorf("entry %d of object %s %w", indexes[0], name, errDamaged)
+		} else if start < end {
+			if data, err = s.readRange(ctx, name, start, int(end-start)); err != nil {
+				return err
+			}
+		}
+		for _, index := range indexes[:count] {
+			current := getEntry(index)
+			section := data[current.getOffset()-start : current.getEnd()-start]
+			if !bytes.Equal(current, appendEntry(nil, name, index, current.getOffset(), section)) {
+				return fmt.Errorf("section %d of object %s %w", index, name, errDamaged)
+			}
+			visit(index, section, current.getEnd())
+		}
+		indexes = indexes[count:]
 	}
-	if err == nil && !bytes.Equal(entry, appendEntry(nil, name, index, offset, section)) {
-		err = fmt.Errorf("section %d of object %s is damaged", index, name)
-	}
-	return section, offset + int64(size), err
+	return nil
 }
 
 func (s *Service) readRange(ctx context.Context, name string, offset int64, size int) ([]byte, error) {

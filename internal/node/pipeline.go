@@ -19,6 +19,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/export"
+	"flowdedup/internal/store/archivelink"
 	"flowdedup/internal/store/exemplar"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
@@ -99,8 +100,8 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	}
 	p.materializer = materialize.New(materialize.Config{
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
-		ObserveKeptBytes: p.usage.RecordKeptBytes,
-		Registry:         p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		ObserveKeptBytes: p.usage.RecordKeptBytes, ArchiveLinks: p.newArchiveLinks(clients.Registry),
+		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
 		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
 		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor, Disk: n.Host.Disk, ScratchDirectory: n.getPath("scratch"),
 		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
@@ -152,6 +153,17 @@ func (p *pipeline) startArchive(client *assembly.Client) {
 		ScratchDirectory: n.getPath("scratch"), Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
 	n.startComponent("archive", p.archive.Run)
+}
+
+// newArchiveLinks returns nil without an archive.
+func (p *pipeline) newArchiveLinks(client *registry.Client) *archivelink.Service {
+	if p.archive == nil {
+		return nil
+	}
+	n := p.node
+	return archivelink.New(archivelink.Config{
+		Archive: p.archive, Budgets: client, View: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+	})
 }
 
 func (p *pipeline) startExport(client *registry.Client) error {

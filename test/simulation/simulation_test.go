@@ -137,7 +137,7 @@ func TestArchiveSeeds(t *testing.T) {
 	t.Parallel()
 	program := getSimulator(t, "archive")
 	runSeeds(t, program, *firstSeed, (*seedCount+3)/4, func(result runResult) bool {
-		summary := regexp.MustCompile(`msg=archive .*|ArchivedTraces:\d+`).FindAll(result.history, -1)
+		summary := regexp.MustCompile(`msg=archive .*|Archived\w+:\d+`).FindAll(result.history, -1)
 		t.Logf("seed %d: %s", result.seed, summary)
 		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
 		return true

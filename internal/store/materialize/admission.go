@@ -8,8 +8,7 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// guaranteedGroupSize is the size up to which no limit truncates a group.
-const guaranteedGroupSize = 1000
+const guaranteedGroupSize = registry.GuaranteedGroupSize
 
 // group is a record's header with the planned changes applied.
 type group struct {

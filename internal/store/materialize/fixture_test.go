@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/archivelink"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/registry/registrytest"
@@ -47,7 +48,10 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 			Registry: service, Shards: registry.NewClient(instance.Transport, f), Index: p, Streams: p,
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 			FlushExport: p.flushExport, ShapeIndexBudget: p.shapeIndexBudget,
-			Disk: instance.Host.Disk, ScratchDirectory: "scratch",
+			Disk: instance.Host.Disk, ScratchDirectory: "scratch", ArchiveLinks: archivelink.New(archivelink.Config{
+				Archive: &archive{p}, Budgets: registry.NewClient(instance.Transport, f), View: f, Logger: instance.Logger,
+				Metrics: metrics,
+			}),
 		})
 		f.services = append(f.services, materializer)
 		instance.Go(materializer.Run)

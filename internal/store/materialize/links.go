@@ -40,6 +40,8 @@ type linkWorker struct {
 	*worker
 	shardID model.Shard
 	version uint64
+	// editError is that of a commit of editGroups, whose outcome is then unknown.
+	editError error
 	// cursor is registry.ShardState.LinkCursor. A traversal considers the windows that opened before it.
 	cursor    model.Time
 	filter    memberFilter
@@ -85,7 +87,7 @@ func (l *linkWorker) runStep(ctx context.Context) error {
 	if l.largeJob != nil {
 		defer context.AfterFunc(l.largeJob.lifetime, cancel)()
 	}
-	err := l.shard.WaitUntil(waitContext, func(state *registry.ShardState) bool {
+	err := l.waitWhileIdle(waitContext, func(state *registry.ShardState) bool {
 		heads := &state.QueueHeads
 		head := min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
 			heads[registry.LargeRepresentatives])
@@ -97,7 +99,7 @@ func (l *linkWorker) runStep(ctx context.Context) error {
 		return hasTasks || target > l.cursor
 	})
 	switch {
-	case waitContext.Err() != nil:
+	case waitContext.Err() != nil && l.editError == nil:
 		return ctx.Err()
 	case err != nil:
 		return err
@@ -124,7 +126,7 @@ func (l *linkWorker) traverseQueues(ctx context.Context) error {
 	var provisionalBuckets []model.Time
 	remaining, isFrontier := maxBatchMembers, false
 	err := l.shard.Read(func(snapshot *registry.Snapshot) {
-		maxAnchor = getLowestLinkAnchor(&snapshot.State)
+		maxAnchor = snapshot.State.GetLowestLinkAnchor()
 		provisionalBuckets = snapshot.ListProvisionalBuckets()
 		takeTasks := func(queue registry.Queue) bool {
 			for _, task := range snapshot.ListTasks(queue, l.getAnchorLimit(queue, &snapshot.State), remaining) {
@@ -165,11 +167,6 @@ func (l *linkWorker) getAnchorLimit(queue registry.Queue, state *registry.ShardS
 		return l.cursor
 	}
 	return min(l.cursor, l.settings.GetBucket(min(state.QueueHeads[queue], l.cursor)).To)
-}
-
-// getLowestLinkAnchor returns the lowest anchor of the shard's link tasks, including those of postponed members.
-func getLowestLinkAnchor(state *registry.ShardState) model.Time {
-	return slices.Min(state.QueueHeads[registry.DirectLinks : registry.DeferredIndirectLinks+1])
 }
 
 // commitOutcome commits outcome, whose Links is set, under the worker's version.

@@ -124,6 +124,13 @@ func (f *fixture) checkReach() (totals registry.Totals) {
 		}) {
 			allEdges[t] = append(allEdges[t], neighbors...)
 		}
+		// The archive can store a window after a link has found it forgotten.
+		for t, neighbors := range listEdges(traces, func(source, target *trace) bool {
+			return f.GetState().Archive != nil &&
+				(target.Start >= source.Start-window-lookback || isStored[target.TraceKey] && target.Start < source.Start-maxAge)
+		}) {
+			allEdges[t] = append(allEdges[t], neighbors...)
+		}
 	}
 	for _, t := range traces {
 		if t.flow == 0 {

@@ -29,6 +29,7 @@ import (
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/store/archivelink"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/search"
 	"flowdedup/internal/store/subset"
@@ -78,6 +79,8 @@ type Config struct {
 	Index    Index
 	Streams  Streams
 	Metadata state.View
+	// ArchiveLinks is nil without an archive.
+	ArchiveLinks *archivelink.Service
 	// MemoryBudget sizes the fetches and the link plans, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
 	// FilterBudget bounds the bytes in which the node remembers the traces that service limits have cut.
@@ -161,7 +164,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{
 			Service: s, shard: shard, shardID: model.Shard(id), logger: s.config.Logger.With("shard", id),
-			linkCommitLock: semaphore.NewWeighted(1),
+			linkCommitLock: semaphore.NewWeighted(1), idleLinks: make(chan *linkWorker, 1),
 		}
 		goroutines.Go(func() { shard.RunWhileLeader(ctx, w.leadShard) })
 	}
@@ -181,6 +184,8 @@ type worker struct {
 	// It holds linkCommitLock from reading closedBefore until its commit has ended.
 	closedBefore   atomic.Int64
 	linkCommitLock *semaphore.Weighted
+	// idleLinks has the link worker while that waits for work, and nothing else uses it.
+	idleLinks chan *linkWorker
 }
 
 func (w *worker) leadShard(ctx context.Context) {
@@ -202,6 +207,11 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("matches", w.runMatches)
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
+	if w.config.ArchiveLinks != nil {
+		startWorker("archive links", func(ctx context.Context) error {
+			return w.config.ArchiveLinks.RunShard(ctx, w.shard, w.editGroups)
+		})
+	}
 	startWorker("shape index", w.runShapeIndex)
 	startWorker("novelty", w.runNovelty)
 	startWorker("search index", func(ctx context.Context) error {

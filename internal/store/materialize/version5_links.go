@@ -68,7 +68,7 @@ func (s *linkScan) addTargetTasks(snapshot *registry.Snapshot, target model.Trac
 	memberships := snapshot.AppendMemberships(nil, snapshot.LookupTraces([]model.TraceID{target.ID})[0])
 	memberships = slices.DeleteFunc(memberships, func(m registry.Membership) bool { return m.Member.Trace != target })
 	// The tasks of provisional groups finish without effect, so these take over their reach.
-	anchor := min(s.cursor, getLowestLinkAnchor(&snapshot.State))
+	anchor := min(s.cursor, snapshot.State.GetLowestLinkAnchor())
 	for member, queue := range s.selectGrowingGroups(snapshot, memberships) {
 		s.addTask(queue, anchor, registry.FollowLinks, member)
 	}

@@ -10,5 +10,5 @@
 //   - All unfinished work is a Task in a replicated queue or a batch of first records, so a new leader needs nothing
 //     from the old one. Progress.Cursor is at most the Anchor of every task, and never decreases.
 //   - Applying a command again, however much later, has no further effect.
-//   - A member opened at most one lookback before the bucket of its record.
+//   - The pack of a member is at most one lookback older than the bucket of its record.
 package registry

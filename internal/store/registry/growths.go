@@ -7,6 +7,9 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
+// GuaranteedGroupSize is the size up to which no limit truncates a group.
+const GuaranteedGroupSize = 1000
+
 // Growth adds stored traces, none of which is a member yet, to a group.
 type Growth struct {
 	_      struct{} `cbor:",toarray"`

@@ -39,6 +39,8 @@ const (
 	unfinishedPackTable table = 'P'
 	firstRecordTable    table = 'F'
 	lateSumTable        table = 'z'
+	archiveWorkTable    table = 'A'
+	archiveCountTable   table = 'B'
 	searchTable         table = 'S'
 	keptLabelTable      table = 'K'
 	pinnedLateTable     table = 'L'

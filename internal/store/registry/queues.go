@@ -107,6 +107,11 @@ func (t *Task) GetLinkWork() (Queue, Action) {
 	return t.ID.Queue | Queue(t.Action&secondLinksFlag), t.Action &^ secondLinksFlag
 }
 
+// GetLowestLinkAnchor returns the lowest anchor of the shard's link tasks, including those of postponed members.
+func (s *ShardState) GetLowestLinkAnchor() model.Time {
+	return slices.Min(s.QueueHeads[DirectLinks : DeferredIndirectLinks+1])
+}
+
 func getQueuePrefix(queue Queue) key { return append(newKey(queueTable), byte(queue)) }
 
 func (id TaskID) getKey() key {

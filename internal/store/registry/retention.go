@@ -45,6 +45,8 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 		}
 		m.deleteRows(parentTable, model.TimeRange{From: previous, To: before})
 		m.deleteRows(pinnedLateTable, model.TimeRange{From: previous, To: before})
+		m.deleteRows(archiveWorkTable, model.TimeRange{To: before})
+		m.deleteRows(archiveCountTable, model.TimeRange{From: previous, To: before})
 		m.expireKeptLabels()
 		m.expireSegments()
 		m.expireSearchSegments()

@@ -24,6 +24,8 @@ type LinkUpdate struct {
 	// Version5Watches is set by Writer.Commit. Its encoding has no Watch.From.
 	Version5Watches []Watch           `cbor:"Watches,omitempty"`
 	Provisional     ProvisionalUpdate `cbor:",omitempty"`
+	// FinishedArchiveWork has the keys of the rows of ArchiveWork to delete. It needs model.FormatVersion6.
+	FinishedArchiveWork [][]byte `cbor:",omitempty"`
 	// Cursor raises ShardState.LinkCursor.
 	Cursor model.Time `cbor:",omitempty"`
 }
@@ -158,6 +160,7 @@ func (m *machine) applyLinks(version int, links *LinkUpdate, finished []TaskID, 
 			m.addLargeMemberBuckets(task)
 		}
 	}
+	m.deleteArchiveWork(links.FinishedArchiveWork)
 	m.putWatches(links.Watches)
 	m.putWatches(links.Version5Watches)
 	m.applyProvisionalUpdate(links.Provisional)

@@ -161,6 +161,7 @@ func (w *Writer) prepareUpdate(ctx context.Context, outcome Outcome) (*update, e
 		links.PackNumber = w.traces.block.pack.number
 		w.selectWatchFormat(links)
 	}
+	w.addArchiveWork(body)
 	if len(w.records) == 0 {
 		return body, nil
 	}

@@ -64,6 +64,7 @@ type Config struct {
 	DuplicateFraction float64 `name:"duplicates" help:"Fraction of requests sent again after their acknowledgement."`
 	PairLinkFraction  float64 `name:"pair-links" help:"Fraction of traces in linked pairs. Negative: none."`
 	BatchLinkFraction float64 `name:"batch-links" help:"The same for groups where one trace links to 128."`
+	OldLinkFraction   float64 `name:"old-links" help:"Fraction of those groups whose targets are older than the lookback."`
 
 	Flood      []string      `placeholder:"KIND" help:"Send harmful spans of the service flood. See docs/load-testing.md."`
 	FloodRatio float64       `help:"Spans of the flood that a request has for each other span. Default: it has no others."`
@@ -169,6 +170,7 @@ func (c *Config) validateRanges() error {
 	checkRange("stragglers + late", c.StragglerFraction+c.LateFraction, c.LateFraction, 1)
 	checkRange("pair-links", c.PairLinkFraction, 0, 1)
 	checkRange("pair-links + batch-links", c.PairLinkFraction+c.BatchLinkFraction, c.PairLinkFraction, 1)
+	checkRange("old-links", c.OldLinkFraction, 0, 1)
 	checkRange("flood-ratio", c.FloodRatio, 0, 1000)
 	checkRange("retry-delay in seconds", c.RetryDelay.Seconds(), 0.001, c.MaxRetryDelay.Seconds())
 	if (c.Profile == ProfileCapture) != (len(c.Captures) > 0) {

@@ -44,8 +44,15 @@ func (w *Workload) getLinkDelay(trace TraceNumber) time.Duration {
 	if trace != group.Source && key.deriveFraction(saltLinkDelay+1) >= 0.25 {
 		return 0
 	}
-	return scaleDuration(w.getMaxLinkDelay(), key.deriveFraction(saltLinkDelay))
+	delay := scaleDuration(w.getMaxLinkDelay(), key.deriveFraction(saltLinkDelay))
+	if trace == group.Source && key.deriveFraction(saltLinkDelay+1) < w.config.OldLinkFraction {
+		delay += w.getOldLinkDelay()
+	}
+	return delay
 }
+
+// getOldLinkDelay returns the further delay of a source whose targets are older than the lookback.
+func (w *Workload) getOldLinkDelay() time.Duration { return w.config.Window + w.config.Lookback }
 
 func (w *Workload) getMaxLinkDelay() time.Duration {
 	return min(w.config.Window*3/2, w.config.Lookback/2)

@@ -182,6 +182,9 @@ func (w *Workload) GetMaxOffset() time.Duration {
 	if config.PairLinkFraction+config.BatchLinkFraction > 0 {
 		offset += w.getMaxLinkDelay()
 	}
+	if config.OldLinkFraction > 0 {
+		offset += w.getOldLinkDelay()
+	}
 	if config.LongFraction > 0 {
 		offset += config.BatchTimeout + scaleDuration(config.Window, config.getMaxLateDelay())
 	}

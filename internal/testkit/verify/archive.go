@@ -83,8 +83,8 @@ func (v *verifier) sampleTrace(trace loadgen.TraceNumber, deliveries []delivery,
 	sample.traces = append(sample.traces, sampled)
 }
 
-// checkArchive waits until the nodes have released the logs of the run, and reads the sample.
-func (v *verifier) checkArchive(ctx context.Context) error {
+// checkArchive waits until the nodes have released the logs of the run, reads the sample, and checks the links.
+func (v *verifier) checkArchive(ctx context.Context, outcomes outcomeTable) error {
 	var status struct {
 		Archive apiArchive `json:"archive"`
 	}
@@ -111,6 +111,7 @@ func (v *verifier) checkArchive(ctx context.Context) error {
 			v.ledger.Totals.ArchivedTraces++
 		}
 	}
+	v.checkArchivedLinks(ctx, &status.Archive, outcomes)
 	return ctx.Err()
 }
 

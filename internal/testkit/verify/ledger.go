@@ -27,6 +27,8 @@ type Totals struct {
 	KeptTraces int64 `json:"kept_traces"`
 	// ArchivedTraces counts the traces that were checked after their logs were released.
 	ArchivedTraces int64 `json:"archived_traces"`
+	// ArchivedLinks counts the members that opened over a lookback before the source of the link to them.
+	ArchivedLinks int64 `json:"archived_links"`
 	// MaxStoreDelayMs is the longest time from the close of a bucket to the stored_at of a complete record in it.
 	MaxStoreDelayMs int64 `json:"max_store_delay_ms"`
 	// MaxSealDelayMs is the longest time from the close of a bucket to the first poll that showed it sealed.
@@ -44,6 +46,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.LinkedTraces += other.LinkedTraces
 	t.KeptTraces += other.KeptTraces
 	t.ArchivedTraces += other.ArchivedTraces
+	t.ArchivedLinks += other.ArchivedLinks
 	t.MaxStoreDelayMs = max(t.MaxStoreDelayMs, other.MaxStoreDelayMs)
 	t.MaxSealDelayMs = max(t.MaxSealDelayMs, other.MaxSealDelayMs)
 }

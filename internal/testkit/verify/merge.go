@@ -37,7 +37,7 @@ func (r *Report) String() string {
 			r.TrafficSeries, r.OverflowCount)
 	}
 	if r.ArchivedTraces > 0 {
-		optional += fmt.Sprintf("archived traces: %d\n", r.ArchivedTraces)
+		optional += fmt.Sprintf("archived traces: %d, links to archived traces: %d\n", r.ArchivedTraces, r.ArchivedLinks)
 	}
 	return fmt.Sprintf("traces: %d counted, %s expected, %d ambiguous\n"+
 		"late spans: %d counted, %s expected\n"+
@@ -119,7 +119,8 @@ func (r *Report) checkTotals(ledgers []*Ledger, violations *violationLog) {
 			expected.Max *= 2 // A request counts twice if a node fails while logging it.
 		}
 		if count < expected.Min || count > expected.Max && !isUnbounded {
-			violations.addViolation(RuleLateSpans, "%s grew by %d, expected %s", name, count, expected)
+			violations.addViolation(RuleLateSpans, "%s grew by %d, expected %s (late spans that another client sent "+
+				"during the run, or just before it, count too)", name, count, expected)
 		}
 	}
 	checkLateCount("spans_late", r.CountedLateSpans, r.ExpectedLateSpans)

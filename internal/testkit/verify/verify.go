@@ -40,7 +40,7 @@ type Config struct {
 	MaxSaveDelay time.Duration `help:"Time after a failed attempt in which a paused node may save it. Default: 2m."`
 	SampleSize   int           `help:"Records per bucket that are read repeatedly during the run. Default: 1000."`
 	HasKeepRules bool          `name:"keep-rules" help:"Add two keep rules for the run, and check their traces."`
-	HasArchive   bool          `name:"archive" help:"Wait for the lookback, and read a sample of traces from the archive."`
+	HasArchive   bool          `name:"archive" help:"Wait for the lookback. Check archived traces and the links to them."`
 
 	// HasOtherClients allows late spans of services that the workload does not have.
 	HasOtherClients bool `kong:"-"`
@@ -157,13 +157,13 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	}
 	config.Logger.Info("replaying the workload")
 	outcomes := v.replayWorkload()
-	v.checkRecords(outcomes)
-	v.checkKeptTraces(outcomes)
 	if config.HasArchive {
-		if err := v.checkArchive(ctx); err != nil {
+		if err := v.checkArchive(ctx, outcomes); err != nil {
 			return nil, err
 		}
 	}
+	v.checkRecords(outcomes)
+	v.checkKeptTraces(outcomes)
 	v.ledger.HasFaults = config.HasFaults
 	v.ledger.Violations = v.violations.Violations
 	return v.ledger, nil

@@ -128,6 +128,9 @@ func drawFlood() []string {
 
 func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.Logger) {
 	load := drawLoad(parameters.Settings)
+	if parameters.Archive != nil {
+		load.OldLinkFraction = 0.5
+	}
 	logger.Info("scenario", "cluster", fmt.Sprintf("%+v", parameters), "load", fmt.Sprintf("%+v", load))
 	c := startCluster(parameters, logger)
 	go c.watchInvariants()

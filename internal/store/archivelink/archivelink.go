@@ -1,0 +1,166 @@
+// Package archivelink follows the unresolved links of stored groups into the archive.
+//
+// It runs on the leader of each shard, in passes. A pass takes the groups that registry.ArchiveWork names, searches the
+// archive for the targets that their new members lack, stores those traces, and adds them in one commit. That commit
+// names the groups again, so the next pass follows the links of the added traces. A pass keeps no state outside the
+// shard, and holds no cursor, so sealing and the release of logs never wait for it.
+package archivelink
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/priority"
+	"flowdedup/internal/store/registry"
+	"flowdedup/internal/stream"
+)
+
+const (
+	// MaxBucketLookups is a bucket's budget: the number of link targets of its groups that are searched for.
+	MaxBucketLookups = 100_000
+	// periodsPerRound is the number of the archive's periods whose links are searched for together. A target that is not
+	// there costs a read of every period, which the links of a round share.
+	periodsPerRound = 3
+	// pollsPerPeriod divides the period into the time between two checks for work.
+	pollsPerPeriod = 4
+)
+
+// Archive reads archived traces. archive.Service implements it.
+type Archive interface {
+	FindWindows(
+		ctx context.Context, ids []model.TraceID, starts model.TimeRange,
+	) (map[model.TraceID][]assembly.Window, error)
+	FetchTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
+}
+
+// Budgets divides the budgets of a bucket among the shards. registry.Client implements it.
+type Budgets interface {
+	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
+}
+
+// GroupEditor calls plan while nothing else changes the shard's groups, and commits its result, whose Links must be
+// set, with the writer that it has passed.
+type GroupEditor func(ctx context.Context, plan func(*registry.Writer) (registry.Outcome, error)) error
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Archive Archive
+	Budgets Budgets
+	View    state.View
+	Gate    *priority.Gate
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Service is what the shards that one node leads share.
+type Service struct {
+	Config
+	// One search and one fetch run at a time, which bounds their memory and leaves the archive to clients.
+	searchSlot, fetchSlot                     *semaphore.Weighted
+	lookupCount, overBudgetCount, memberCount prometheus.Counter
+}
+
+// New registers the metrics.
+func New(config Config) *Service {
+	factory := metric.NewFactory(config.Metrics, "flowdedup_archive_")
+	return &Service{
+		Config: config, searchSlot: semaphore.NewWeighted(1), fetchSlot: semaphore.NewWeighted(1),
+		lookupCount: factory.NewCounter("link_lookups_total", "Unresolved links that were searched for in the archive."),
+		overBudgetCount: factory.NewCounter("links_over_budget_total",
+			"Unresolved links that were not searched for, because their bucket's budget was spent."),
+		memberCount: factory.NewCounter("linked_traces_total", "Members that groups have taken from the archive."),
+	}
+}
+
+// RunShard runs passes for shard, which this node leads, until ctx ends or the shard fails.
+func (s *Service) RunShard(ctx context.Context, shard *registry.Shard, editGroups GroupEditor) error {
+	for {
+		current := s.View.GetState()
+		period := current.GetArchivePeriod(0)
+		p := &pass{Service: s, shard: shard, current: current, periodLength: period.To.Sub(period.From)}
+		if err := shard.Read(p.takeWork); err != nil {
+			return err
+		}
+		var err error
+		if len(p.finishedWork) > 0 {
+			err = p.run(ctx, editGroups)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot follow links into the archive", "shard", p.shardID, "error", err)
+		}
+		if err != nil || len(p.finishedWork) == 0 {
+			if err := host.Sleep(ctx, p.periodLength/pollsPerPeriod); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// pass is one batch of a shard's work.
+type pass struct {
+	*Service
+	shard        *registry.Shard
+	shardID      model.Shard
+	current      *state.State
+	periodLength time.Duration
+	// readTo is the time before which the archive has the arrivals, and the link worker has followed the windows.
+	readTo       model.Time
+	finishedWork [][]byte
+	groups       []*group
+	// unfinished lists the groups that the pass has no room for.
+	unfinished []registry.RecordKey
+	// lookupCounts has the new result of registry.Snapshot.GetArchiveLookupCount for the buckets that have links.
+	lookupCounts    map[model.Time]int
+	overBudgetLinks int
+	// locations has the traces that the pass has stored.
+	locations map[model.TraceKey]registry.Location
+}
+
+// group is one record's part of a pass.
+type group struct {
+	record registry.RecordKey
+	// progress is what the pass commits.
+	progress registry.ArchiveProgress
+	links    []*link
+}
+
+// link stands for the unresolved links of a group's members to one target.
+type link struct {
+	target model.TraceID
+	// sourceStarts has the window starts of the members for which the search continues. findTargets sorts it.
+	sourceStarts []model.Time
+	// isDirect is true if one of the members is the representative.
+	isDirect bool
+	// windows has those that the link means, the latest first.
+	windows []*assembly.Window
+}
+
+func (p *pass) run(ctx context.Context, editGroups GroupEditor) error {
+	for _, step := range []func(context.Context) error{p.reserveLookups, p.findTargets, p.storeTargets} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	memberCount := 0
+	err := editGroups(ctx, func(writer *registry.Writer) (outcome registry.Outcome, err error) {
+		outcome.Links, memberCount, err = p.planCommit(ctx, writer)
+		return outcome, err
+	})
+	if err == nil {
+		for _, g := range p.groups {
+			p.lookupCount.Add(float64(len(g.links)))
+		}
+		p.overBudgetCount.Add(float64(p.overBudgetLinks))
+		p.memberCount.Add(float64(memberCount))
+	}
+	return err
+}

@@ -1,0 +1,139 @@
+package registry
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"flowdedup/internal/platform/model"
+)
+
+// With an archive, each commit that gives groups new members or links also writes a row that names those groups. The
+// leader later searches the archive for their unresolved links. These rows hold no cursor, so nothing waits for them.
+
+// archivePackQueue is the Writer.packQueue of traces from the archive. No task has it.
+const archivePackQueue Queue = math.MaxInt8
+
+// ArchiveWork is a row that names groups whose unresolved links may lead into the archive.
+type ArchiveWork struct {
+	// Key is for LinkUpdate.FinishedArchiveWork.
+	Key     []byte
+	Records []RecordKey
+}
+
+// NewArchiveWriter is NewWriter for traces from the archive, whose pack is deleted a lookback after the bucket of now.
+func (s *Shard) NewArchiveWriter(now model.Time) *Writer {
+	w := s.NewWriter(now)
+	w.packQueue = archivePackQueue
+	return w
+}
+
+// PutArchiveWork makes ListArchiveWork return records once the time after has passed. It follows all calls of Flush.
+func (w *Writer) PutArchiveWork(after model.Time, records []RecordKey) {
+	w.rows.isAtomic = true
+	for chunk := range slices.Chunk(records, maxRowMembers) {
+		var row key
+		for _, record := range chunk {
+			row = row.addRecord(record)
+		}
+		w.rows.addRow(newKey(archiveWorkTable).addTime(after).addInteger(rand.Uint64()), row)
+	}
+}
+
+// addArchiveWork names the groups that get links or members with the writer's last command, which has body.
+func (w *Writer) addArchiveWork(body *update) {
+	if !w.shard.view.GetState().Archive.IsEnabled() {
+		return
+	}
+	var records []RecordKey
+	for _, record := range w.records {
+		if record.UnresolvedCount > 0 {
+			records = append(records, record.Key)
+		}
+	}
+	if body.Links != nil {
+		for _, growth := range body.Links.Growths {
+			records = append(records, growth.Record)
+		}
+	}
+	w.PutArchiveWork(body.Time, records)
+}
+
+// ListArchiveWork returns the first rows whose times are less than before, until they have recordLimit records.
+func (s *Snapshot) ListArchiveWork(before model.Time, recordLimit int) (rows []ArchiveWork) {
+	s.scanRows(newKey(archiveWorkTable), newKey(archiveWorkTable).addTime(before), func(rowKey, value *decoder) bool {
+		work := ArchiveWork{Key: append(newKey(archiveWorkTable), rowKey.data...)}
+		for ; value.hasMore(); recordLimit-- {
+			work.Records = append(work.Records, value.readRecord())
+		}
+		rows = append(rows, work)
+		return recordLimit > 0
+	})
+	return rows
+}
+
+// ArchiveProgress describes the search of the archive for the links of one group.
+type ArchiveProgress struct {
+	// MemberCount is the number of the first members whose links were searched for.
+	MemberCount int
+	// NotBefore is the time that the archive must reach before those of the others are.
+	NotBefore model.Time
+}
+
+// GetArchiveProgress returns the last value that Writer.PutArchiveProgress has stored for record, or zero.
+func (s *Snapshot) GetArchiveProgress(record RecordKey) (progress ArchiveProgress) {
+	if row := (decoder{data: s.getRow(newKey(archiveCountTable).addRecord(record))}); row.hasMore() {
+		progress = ArchiveProgress{MemberCount: int(row.readVarint()), NotBefore: model.Time(row.readVarint())}
+	}
+	return progress
+}
+
+// PutArchiveProgress follows PutArchiveWork, which makes it a part of the writer's last command.
+func (w *Writer) PutArchiveProgress(record RecordKey, progress ArchiveProgress) {
+	value := appendVarints(nil, uint64(progress.MemberCount), uint64(progress.NotBefore))
+	w.rows.addRow(newKey(archiveCountTable).addRecord(record), value)
+}
+
+// GetArchiveLookupCount returns the number of the links of the shard's groups in bucket that were searched for.
+func (s *Snapshot) GetArchiveLookupCount(bucket model.Time) int {
+	if row := (decoder{data: s.getRow(newKey(archiveCountTable).addTime(bucket))}); row.hasMore() {
+		return int(row.readVarint())
+	}
+	return 0
+}
+
+// PutArchiveLookupCount sets the result of GetArchiveLookupCount. It follows PutArchiveWork too.
+func (w *Writer) PutArchiveLookupCount(bucket model.Time, linkCount int) {
+	w.rows.addRow(newKey(archiveCountTable).addTime(bucket), appendVarints(nil, uint64(linkCount)))
+}
+
+// ListUnresolvedTargets returns the first members of record with indexes in [from, to), and for each the targets of its
+// links that the group lacks. It reads about linkLimit links. header is that of record.
+func (s *Snapshot) ListUnresolvedTargets(
+	record RecordKey, header *Header, from, to, linkLimit int,
+) (members []model.TraceKey, targets [][]model.TraceID) {
+	traces := s.readMembers(memberRange{Record: record, From: from, To: to}, header)
+	locations := make([]Location, len(traces))
+	for index, trace := range traces {
+		locations[index] = trace.Location
+	}
+	targets = s.ListLinkTargets(locations, linkLimit)
+	all := slices.Concat(targets...)
+	isUnresolved := make(map[model.TraceID]bool, min(header.UnresolvedCount, len(all)))
+	s.visitRows(len(all), func(index int) key { return getUnresolvedKey(record, all[index]) },
+		func(index int, versions []byte) {
+			if len(versions) == integerSize {
+				isUnresolved[all[index]] = true
+			}
+		})
+	for index := range targets {
+		targets[index] = slices.DeleteFunc(targets[index], func(id model.TraceID) bool { return !isUnresolved[id] })
+	}
+	return traces[:len(targets)].listKeys(), targets
+}
+
+func (m *machine) deleteArchiveWork(keys [][]byte) {
+	for _, rowKey := range keys {
+		m.batch.Delete(rowKey)
+	}
+}
