@@ -28,6 +28,8 @@ func listSmallLimits() []substitution {
 		setConstant("cluster/consensus/snapshot.go", "snapshotChunkSize", 20_000),
 		setConstant("cluster/raftstore/store_options.go", "maxMemTableSize", 256<<10),
 		setConstant("node/pipeline.go", "shapeMemoryDivisor", 20_000),
+		setConstant("store/archivelink/traces.go", "maxFetchPositions", 7),
+		setConstant("store/archivelink/work.go", "maxPassLinks", 40),
 		setConstant("store/materialize/claims.go", "maxBatchClaims", 8),
 		setConstant("store/materialize/fetcher.go", "maxFetchSpans", 100),
 		setConstant("store/materialize/links.go", "maxBatchMembers", 16),
