@@ -156,6 +156,13 @@ groups:
         annotations:
           summary: The export has skipped traces or spans. Run flowdedup status.
           runbook: docs/operations.md#runbook
+      - alert: FlowdedupArchiveMissingSpans
+        # The gauge falls again when a missed period expires.
+        expr: max by (job) (flowdedup_archive_missed_seconds - min_over_time(flowdedup_archive_missed_seconds[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The archive has missed a period. Run flowdedup status.
+          runbook: docs/operations.md#runbook
       - alert: FlowdedupClockSkew
         expr: abs(flowdedup_clock_skew_seconds) > 5
         for: 10m

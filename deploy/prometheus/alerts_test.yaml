@@ -169,6 +169,15 @@ tests:
         exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'flowdedup_archive_missed_seconds', values: 120+0x19 60+0x19 120+0x20}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupArchiveMissingSpans, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 60m
+        expr: count(ALERTS{alertname="FlowdedupArchiveMissingSpans", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'flowdedup_clock_skew_seconds', values: 0+0x29 -9+0x30}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupClockSkew, exp_alerts: []}

@@ -70,7 +70,8 @@ func TestHelmChart(t *testing.T) {
 	t.Parallel()
 	const chart = repositoryRoot + "/deploy/helm/flowdedup"
 	const values = "--set=image=flowdedup:1,credentialsSecret=secret,adminSecret=admin," +
-		"trafficScrape.enabled=true,trafficScrape.credentialsSecret=read"
+		"trafficScrape.enabled=true,trafficScrape.credentialsSecret=read," +
+		"archive.url=s3://traces/prefix,archive.credentialsSecret=s3-keys"
 	runProgram(t, "", nil, "helm", "lint", "--strict", chart, values)
 	runProgram(t, "", nil, "helm", "lint", "--strict", chart, "--set=image=flowdedup:1,insecure=true")
 	output, err := exec.Command("helm", "template", chart, "--set=image=flowdedup:1").CombinedOutput()
@@ -85,11 +86,12 @@ func TestHelmChart(t *testing.T) {
 	}
 	var configMap struct{ Data map[string]string }
 	require.NoError(t, yaml.Unmarshal(renderTemplate("configmap.yaml"), &configMap))
+	require.Contains(t, configMap.Data["config.yaml"], "archive-url: s3://traces/prefix")
 	flags := regexp.MustCompile(`--\w\S+`).FindAllString(string(renderTemplate("statefulset.yaml")), -1)
 	require.Contains(t, flags[0], "--config=")
 	flags[0] = "--config=" + writeTemporaryFile(t, []byte(configMap.Data["config.yaml"]))
-	requireValidOptions(t, flags...)
-	for _, expected := range []string{"path: /rolloutz", "FLOWDEDUP_SERVE_ZONE", "topologySpreadConstraints"} {
+	requireValidOptions(t, append(flags, "--archive-url=file://"+t.TempDir())...)
+	for _, expected := range []string{"path: /rolloutz", "FLOWDEDUP_SERVE_ZONE", "topologySpreadConstraints", "s3-keys"} {
 		require.Contains(t, string(renderTemplate("statefulset.yaml")), expected)
 	}
 

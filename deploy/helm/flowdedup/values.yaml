@@ -21,6 +21,14 @@ config:
 # Further environment variables, such as FLOWDEDUP_EXPORT_HEADERS from a Secret.
 env: []
 
+# Keeps every trace readable. See docs/archive.md.
+archive:
+  # s3://BUCKET/PREFIX. Empty for no archive.
+  url: ""
+  retention: 24h
+  # Required with url: a Secret with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, and optionally AWS_ENDPOINT_URL and AWS_REGION.
+  credentialsSecret: ""
+
 storage:
   size: 100Gi
   className: ""

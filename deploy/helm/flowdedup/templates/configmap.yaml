@@ -10,6 +10,10 @@
 {{- else }}
 {{- $_ := set $config "credentials" "/etc/flowdedup/credentials" }}
 {{- end }}
+{{- with .Values.archive.url }}
+{{- if not (hasPrefix "s3://" .) }}{{ fail "archive.url must start with s3://, because the pods share no directory" }}{{ end }}
+{{- $config = merge $config (dict "archive-url" . "archive-retention" $.Values.archive.retention) }}
+{{- end }}
 apiVersion: v1
 kind: ConfigMap
 metadata:

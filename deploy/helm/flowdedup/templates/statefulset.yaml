@@ -17,7 +17,7 @@ spec:
     metadata:
       labels: {{- include "flowdedup.labels" . | nindent 8 }}
       annotations:
-        checksum/config: {{ toJson .Values.config | sha256sum | quote }}
+        checksum/config: {{ toJson (list .Values.config .Values.archive) | sha256sum | quote }}
         {{- with .Values.podAnnotations }}{{ toYaml . | nindent 8 }}{{ end }}
     spec:
       automountServiceAccountToken: false
@@ -64,6 +64,11 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             {{- end }}
             {{- with .Values.env }}{{ toYaml . | nindent 12 }}{{ end }}
+          {{- if .Values.archive.url }}
+          envFrom:
+            - secretRef:
+                name: {{ required "archive.credentialsSecret is required with archive.url" .Values.archive.credentialsSecret }}
+          {{- end }}
           ports:
             - {name: otlp-grpc, containerPort: 4317}
             - {name: otlp-http, containerPort: 4318}
