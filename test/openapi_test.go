@@ -46,6 +46,7 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 	record := runJSONInspection[api.Record](t, cluster, "flows", "--errors", "--bucket", api.FormatTime(bucket.Start))
 	placeholders := strings.NewReplacer("keep/traces/{trace_id}", "keep/traces/"+subset.Trace.String(),
 		"keep/traces?", "keep/traces?rule=all&include=traces&", "search?", "search?q=%7B%7D&",
+		"v3/operations?", "v3/operations?service=shop&", "{service}", "shop", "{tag}", "name",
 		"{start}", api.FormatTime(bucket.Start),
 		"{fingerprint}", record.Fingerprint.String(), "{trace_id}", record.TraceID.String())
 	for path, item := range description.Paths.Map() {
@@ -59,8 +60,10 @@ func TestResponsesMatchTheOpenAPIDescription(t *testing.T) {
 			content := item.Get.Responses.Status(http.StatusOK).Value.Content.Get(response.header.Get("Content-Type"))
 			require.NotNil(t, content, path)
 			for line := range strings.Lines(response.body) {
-				var value any
-				require.NoError(t, json.Unmarshal([]byte(line), &value), path)
+				var value any = line
+				if !strings.HasPrefix(response.header.Get("Content-Type"), "text/") {
+					require.NoError(t, json.Unmarshal([]byte(line), &value), path)
+				}
 				require.NoError(t, content.Schema.Value.VisitJSON(value), path)
 			}
 		}

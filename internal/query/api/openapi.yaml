@@ -417,6 +417,235 @@ paths:
           description: The nodes of the request.
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/services:
+    get:
+      operationId: listJaegerServices
+      tags: [Jaeger]
+      summary: List the services of recent flows.
+      responses:
+        "200":
+          description: The names.
+          content: {application/json: {schema: {type: object, required: [data]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/services/{service}/operations:
+    get:
+      operationId: listJaegerOperations
+      tags: [Jaeger]
+      summary: List a service's span names.
+      parameters:
+        - {name: service, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The names.
+          content: {application/json: {schema: {type: object, required: [data]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/traces:
+    get:
+      operationId: searchJaegerTraces
+      tags: [Jaeger]
+      summary: Find the newest stored traces in which one span meets every condition.
+      parameters:
+        - {name: service, in: query, schema: {type: string}}
+        - {name: operation, in: query, schema: {type: string}}
+        - {name: tags, in: query, description: A JSON object of strings., schema: {type: string}}
+        - {name: tag, in: query, description: "key:value", schema: {type: array, items: {type: string}}}
+        - {name: minDuration, in: query, description: A duration such as 100ms., schema: {type: string}}
+        - {name: maxDuration, in: query, description: A duration such as 100ms., schema: {type: string}}
+        - {name: start, in: query, description: Unix microseconds., schema: {type: integer}}
+        - {name: end, in: query, description: Unix microseconds., schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Traces in Jaeger's model.
+          content: {application/json: {schema: {type: object, required: [data]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/traces/{trace_id}:
+    get:
+      operationId: getJaegerTrace
+      tags: [Jaeger]
+      summary: Read a stored or recoverable trace.
+      parameters:
+        - {name: trace_id, in: path, required: true, description: Up to 32 hex digits., schema: {type: string}}
+        - {name: start, in: query, description: Unix microseconds., schema: {type: integer}}
+        - {name: end, in: query, description: Unix microseconds., schema: {type: integer}}
+      responses:
+        "200":
+          description: One trace in Jaeger's model.
+          content: {application/json: {schema: {type: object, required: [data]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/dependencies:
+    get:
+      operationId: getJaegerDependencies
+      tags: [Jaeger]
+      summary: Estimate the calls between services.
+      parameters:
+        - {name: endTs, in: query, description: Unix milliseconds., schema: {type: integer}}
+        - {name: lookback, in: query, description: Milliseconds., schema: {type: integer}}
+      responses:
+        "200":
+          description: The pairs of services.
+          content: {application/json: {schema: {type: object, required: [data]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v3/services:
+    get:
+      operationId: listJaegerV3Services
+      tags: [Jaeger]
+      summary: List the services of recent flows.
+      responses:
+        "200":
+          description: The names.
+          content: {application/json: {schema: {type: object, required: [services]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v3/operations:
+    get:
+      operationId: listJaegerV3Operations
+      tags: [Jaeger]
+      summary: List a service's span names.
+      parameters:
+        - {name: service, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The names. Each spanKind is empty.
+          content: {application/json: {schema: {type: object, required: [operations]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v3/traces:
+    get:
+      operationId: searchJaegerV3Traces
+      tags: [Jaeger]
+      summary: Search like /api/traces.
+      parameters:
+        - {name: query.service_name, in: query, schema: {type: string}}
+        - {name: query.operation_name, in: query, schema: {type: string}}
+        - {name: query.attributes, in: query, description: A JSON object of strings., schema: {type: string}}
+        - {name: query.duration_min, in: query, description: A duration such as 100ms., schema: {type: string}}
+        - {name: query.duration_max, in: query, description: A duration such as 100ms., schema: {type: string}}
+        - {name: query.start_time_min, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: query.start_time_max, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: query.search_depth, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: The spans of all matches as one TracesData in OTLP/JSON.
+          content: {application/json: {schema: {type: object, required: [result]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v3/traces/{trace_id}:
+    get:
+      operationId: getJaegerV3Trace
+      tags: [Jaeger]
+      summary: Read a stored or recoverable trace.
+      parameters:
+        - {name: trace_id, in: path, required: true, description: Up to 32 hex digits., schema: {type: string}}
+        - {name: start_time, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: end_time, in: query, schema: {$ref: "#/components/schemas/Time"}}
+      responses:
+        "200":
+          description: A TracesData in OTLP/JSON.
+          content: {application/json: {schema: {type: object, required: [result]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /tempo/api/echo:
+    get:
+      operationId: getTempoEcho
+      tags: [Tempo]
+      summary: Test the connection.
+      responses:
+        "200":
+          description: The word echo.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/traces/{trace_id}:
+    get:
+      operationId: getTempoTrace
+      tags: [Tempo]
+      summary: Read a stored or recoverable trace.
+      parameters: &tempoTrace
+        - {name: trace_id, in: path, required: true, description: Up to 32 hex digits., schema: {type: string}}
+        - {name: start, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: end, in: query, description: Unix seconds., schema: {type: integer}}
+      responses:
+        "200":
+          description: Tempo's Trace. The header Accept selects the encoding.
+          content: {application/json: {schema: {type: object, required: [batches]}}, application/protobuf: {}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/v2/traces/{trace_id}:
+    get:
+      operationId: getTempoV2Trace
+      tags: [Tempo]
+      summary: Read a stored or recoverable trace.
+      parameters: *tempoTrace
+      responses:
+        "200":
+          description: Tempo's TraceByIDResponse, with the status PARTIAL while the window is open.
+          content: {application/json: {schema: {type: object, required: [trace]}}, application/protobuf: {}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/search:
+    get:
+      operationId: searchTempoTraces
+      tags: [Tempo]
+      summary: Find the newest stored traces that match a filter.
+      parameters:
+        - {name: q, in: query, description: A filter., schema: {type: string}}
+        - {name: start, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: end, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer}}
+        - {name: spss, in: query, description: The most spans to list of each trace., schema: {type: integer}}
+      responses:
+        "200":
+          description: Tempo's SearchResponse.
+          content: {application/json: {schema: {type: object, required: [traces]}}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/search/tags:
+    get:
+      operationId: listTempoTags
+      tags: [Tempo]
+      summary: Suggest attribute keys.
+      parameters: &tempoTags
+        - {name: scope, in: query, schema: {type: string, enum: [none, resource, span, event, intrinsic]}}
+        - {name: q, in: query, description: A filter for the sampled traces., schema: {type: string}}
+        - {name: start, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: end, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: The keys.
+          content: {application/json: {schema: {type: object, required: [tagNames]}}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/v2/search/tags:
+    get:
+      operationId: listTempoV2Tags
+      tags: [Tempo]
+      summary: Suggest attribute keys.
+      parameters: *tempoTags
+      responses:
+        "200":
+          description: The keys of each scope.
+          content: {application/json: {schema: {type: object, required: [scopes]}}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/search/tag/{tag}/values:
+    get:
+      operationId: listTempoValues
+      tags: [Tempo]
+      summary: Suggest the values of an intrinsic, or of a key without a scope.
+      parameters: &tempoValues
+        - {name: tag, in: path, required: true, schema: {type: string}}
+        - {name: q, in: query, description: A filter for the sampled traces., schema: {type: string}}
+        - {name: start, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: end, in: query, description: Unix seconds., schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: The values as text.
+          content: {application/json: {schema: {type: object, required: [tagValues]}}}
+        default: {$ref: "#/components/responses/TextError"}
+  /tempo/api/v2/search/tag/{tag}/values:
+    get:
+      operationId: listTempoV2Values
+      tags: [Tempo]
+      summary: Suggest the values of an intrinsic or an attribute.
+      parameters: *tempoValues
+      responses:
+        "200":
+          description: The values with their types.
+          content: {application/json: {schema: {type: object, required: [tagValues]}}}
+        default: {$ref: "#/components/responses/TextError"}
 components:
   parameters:
     time:
@@ -446,6 +675,9 @@ components:
       description: 400 for invalid input, 401 or 403 if not permitted, 404 if not stored, 409 for a stale base version,
         503 if unavailable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TextError:
+      description: An Error as text, which Grafana shows to the user.
+      content: {text/plain: {schema: {type: string}}}
   schemas:
     Time: {type: string, format: date-time}
     ID: {type: string, pattern: "^[0-9a-fA-F]{32}$", description: A trace ID or a fingerprint.}
