@@ -65,11 +65,11 @@ func listPlantedBugs() []plantedBug {
 			expectedFailure: "violations of P4",
 		},
 		{
-			name: "searching only the own shard for a larger flow",
+			name: "searching only one shard for a larger flow",
 			change: plantStatement(
-				"internal/store/materialize/novelty.go",
+				"internal/store/materialize/container_search.go",
 				"subset.MergeMatches(best, matches)",
-				"if shard != w.shardID { return err }",
+				"if shard != 0 { return err }",
 			),
 			expectedFailure: "violations of new",
 		},

@@ -99,15 +99,15 @@ func (w *worker) findClaimedWindows(batch *claimBatch, claims []registry.Member,
 	}
 }
 
-// storeClaimedTraces is fetcher.storeTraces for a batch from queue.
+// storeClaimedTraces is storeTraces for a batch from queue.
 func (w *worker) storeClaimedTraces(
 	ctx context.Context, queue registry.Queue, batch *claimBatch,
 ) (largeIndexes []int, err error) {
 	if queue == registry.CompleteClaims {
-		return w.completeFetcher.storeTraces(ctx, batch.windows, batch.writer, batch.addTrace)
+		return w.storeTraces(ctx, w.completeFetcher, batch.windows, batch.writer, batch.addTrace)
 	}
 	if queue == registry.IncompleteClaims {
-		return w.incompleteFetcher.storeTraces(ctx, batch.windows, batch.writer, batch.addTrace)
+		return w.storeTraces(ctx, w.incompleteFetcher, batch.windows, batch.writer, batch.addTrace)
 	}
 	for index, source := range batch.windows {
 		trace, err := w.storeLargeTrace(ctx, batch.writer, source, true)

@@ -8,6 +8,7 @@ import (
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/search"
 	"flowdedup/internal/stream"
 )
 
@@ -28,6 +29,7 @@ type fetchJob struct {
 	visit           traceVisitor
 	merger          traceMerger
 	compact         compactTrace
+	terms           search.TermCollector
 	canStoreCompact bool
 	largeIndexes    []int
 }
@@ -44,10 +46,10 @@ type fetchResult struct {
 
 type resultEntry struct{ windowIndex, traceIndex int }
 
-// storeTraces passes each trace of windows to writer and to visit. It omits the large traces, which would delay
-// the other jobs, and returns their indexes for storeLargeTrace.
-func (f *fetcher) storeTraces(
-	ctx context.Context, windows []window, writer *registry.Writer, visit traceVisitor,
+// storeTraces passes each trace of windows, from f, to writer and to visit. It omits the large traces, which would
+// delay the other jobs, and returns their indexes for storeLargeTrace.
+func (w *worker) storeTraces(
+	ctx context.Context, f *fetcher, windows []window, writer *registry.Writer, visit traceVisitor,
 ) (largeIndexes []int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -55,7 +57,7 @@ func (f *fetcher) storeTraces(
 		lifetime: ctx, items: make([]fetchItem, 0, len(windows)), newestStart: getNewestStart(windows),
 		results: make(chan *fetchResult), windows: windows, writer: writer, visit: visit,
 		merger:          traceMerger{Service: f.Service, needsShape: !f.isForLinks, canJoin: true},
-		canStoreCompact: f.canStoreCompactTraces(),
+		canStoreCompact: f.canStoreCompactTraces(), terms: search.TermCollector{Recent: w.recentTerms},
 	}
 	for index, source := range windows {
 		if source.SpanCount > maxBatchedTraceSpans {
@@ -123,22 +125,28 @@ func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
 	}
 	if trace != nil {
 		trace.location = j.writer.PutTrace(source.LinkTargets, data)
+		if j.terms.HasRoom() {
+			j.terms.AddTrace(source.getKey(), data)
+		}
 	}
 	j.visit(index, trace)
 	j.merger.observeChunk(len(data), func() []byte { return data }, true, trace != nil && trace.mayBePartial)
 	return nil
 }
 
-// storeCompactTrace stores j.compact. It rebuilds spans only for a shape, and for the few traces that are observed.
+// storeCompactTrace stores j.compact. It rebuilds the spans once, for the shape, the search and Config.ObserveTrace.
 func (j *fetchJob) storeCompactTrace(index int) error {
-	source, c := j.windows[index], &j.compact
-	if j.merger.needsShape {
+	source, c, needsTerms := j.windows[index], &j.compact, j.terms.HasRoom()
+	if j.merger.needsShape || needsTerms {
 		data, err := c.expandTrace()
-		if err == nil {
+		if err == nil && j.merger.needsShape {
 			err = j.merger.addToShape(data)
 		}
 		if err != nil {
 			return err
+		}
+		if needsTerms {
+			j.terms.AddTrace(source.getKey(), data)
 		}
 	}
 	j.merger.spans.SpanCount = c.spanCount

@@ -40,7 +40,7 @@ func (w *worker) storeKeptClaims(ctx context.Context, batch *claimBatch) error {
 		return err
 	}
 	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
-	largeIndexes, err := w.keptFetcher.storeTraces(ctx, batch.windows, batch.writer, batch.addTrace)
+	largeIndexes, err := w.storeTraces(ctx, w.keptFetcher, batch.windows, batch.writer, batch.addTrace)
 	if err != nil {
 		return err
 	}

@@ -248,7 +248,7 @@ func (t *traversal) storeEntries(ctx context.Context, numbers []int, visit trace
 		windows[index] = t.plan.traces.entries[number].window
 	}
 	writer := t.shard.NewWriter(getNewestStart(windows))
-	largeIndexes, err := t.linkFetcher.storeTraces(ctx, windows, writer,
+	largeIndexes, err := t.storeTraces(ctx, t.linkFetcher, windows, writer,
 		func(index int, trace *storedTrace) { visit(numbers[index], trace) })
 	if err != nil {
 		return nil, err

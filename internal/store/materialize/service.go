@@ -39,6 +39,8 @@ import (
 const (
 	restartDelay    = 500 * time.Millisecond
 	minMemoryBudget = 8 << 20
+	// termsBudgetDivisor selects the part of the memory budget for search.RecentTerms.
+	termsBudgetDivisor = 4
 )
 
 // Index finds windows and links. assembly.Client implements it.
@@ -125,6 +127,7 @@ type Service struct {
 	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
 	lateCursors []atomic.Int64
 	rejected    rejectedTraces
+	searches    chan *containerSearch
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -148,6 +151,7 @@ func New(config Config) *Service {
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
+	s.searches = make(chan *containerSearch, s.settings.ShardCount)
 	s.linkFetcher, s.keptFetcher = newFetcher(s, true), newFetcher(s, true)
 	if config.Transport != nil {
 		rejectionsMethod.Handle(config.Transport, s.handleRejections)
@@ -161,6 +165,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, f := range []*fetcher{s.completeFetcher, s.incompleteFetcher, s.linkFetcher, s.keptFetcher} {
 		goroutines.Go(func() { f.runJobs(ctx) })
 	}
+	goroutines.Go(func() { s.runSearches(ctx) })
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{
 			Service: s, shard: shard, shardID: model.Shard(id), logger: s.config.Logger.With("shard", id),
@@ -178,6 +183,8 @@ type worker struct {
 	shard   *registry.Shard
 	logger  *slog.Logger
 	shardID model.Shard
+	// recentTerms belongs to the current leadership.
+	recentTerms *search.RecentTerms
 	// largeJob belongs to the link worker, and is nil unless a job is running or its result is unused.
 	largeJob *largeJob
 	// closedBefore is the time before which the link worker treats buckets as expired, although the shard still has them.
@@ -191,6 +198,10 @@ type worker struct {
 func (w *worker) leadShard(ctx context.Context) {
 	w.ledShardCount.Add(1)
 	defer w.ledShardCount.Add(-1)
+	w.recentTerms = search.NewRecentTerms(func() int {
+		return int(w.config.MemoryBudget / termsBudgetDivisor / int64(w.ledShardCount.Load()))
+	})
+	defer func() { w.recentTerms = nil }()
 	var workers sync.WaitGroup
 	startWorker := func(name string, run func(context.Context) error) {
 		workers.Go(func() {
@@ -215,7 +226,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("shape index", w.runShapeIndex)
 	startWorker("novelty", w.runNovelty)
 	startWorker("search index", func(ctx context.Context) error {
-		return search.RunIndexer(ctx, w.shard, w.config.Metadata)
+		return search.RunIndexer(ctx, w.shard, w.config.Metadata, w.recentTerms)
 	})
 	startWorker("late marks", w.runLateMarks)
 	startWorker("merges", w.shard.RunMerges)

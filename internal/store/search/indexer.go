@@ -7,7 +7,6 @@ import (
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/stored"
-	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -17,17 +16,22 @@ const maxPartSize = 1 << 20
 
 // RunIndexer indexes the additions of shard, which this node leads, until an error occurs. It pauses while flows wait
 // for their representatives, because only those have a deadline.
-func RunIndexer(ctx context.Context, shard *registry.Shard, view state.View) error {
+func RunIndexer(ctx context.Context, shard *registry.Shard, view state.View, recent *RecentTerms) error {
 	var first uint64
 	err := shard.Read(func(snapshot *registry.Snapshot) { first = findFirstUnindexed(snapshot) })
 	for ; err == nil; first += segmentLength {
+		var isLast bool
 		err = shard.WaitUntil(ctx, func(current *registry.ShardState) bool {
+			isLast = current.NextSequence < first+2*segmentLength
 			return current.NextSequence >= first+segmentLength &&
 				current.Progress.CompleteCursor == current.Progress.Reported &&
 				view.GetState().AllowsFormat(model.FormatVersion6)
 		})
 		if err == nil {
-			err = indexSegment(ctx, shard, first)
+			err = indexSegment(ctx, shard, first, recent)
+		}
+		if isLast {
+			recent.dropOldTraces()
 		}
 	}
 	return err
@@ -42,34 +46,37 @@ func findFirstUnindexed(snapshot *registry.Snapshot) uint64 {
 	return first
 }
 
-func indexSegment(ctx context.Context, shard *registry.Shard, first uint64) error {
+func indexSegment(ctx context.Context, shard *registry.Shard, first uint64, recent *RecentTerms) error {
 	segment := registry.SearchSegment{First: first, End: first + segmentLength}
-	builder, isVisible := new(pageBuilder), false
-	for !isVisible { // A snapshot can be older than the state that WaitUntil has seen.
-		err := shard.Read(func(snapshot *registry.Snapshot) {
-			isVisible = snapshot.State.NextSequence >= segment.End
-			if isVisible {
-				segment.Starts = addTerms(builder, snapshot, first)
-			}
-		})
-		if err == nil && !isVisible {
-			err = host.Sleep(ctx, state.RetryDelay)
-		}
-		if err != nil {
-			return err
-		}
+	builder := new(pageBuilder)
+	err := shard.Read(func(snapshot *registry.Snapshot) { segment.Starts = addTerms(builder, snapshot, first, recent) })
+	if err != nil {
+		return err
 	}
 	segment.Unindexed = builder.unindexed
 	return shard.CommitSearchSegment(ctx, segment, builder.buildPages())
 }
 
 // addTerms returns the range of the window starts of the segment that begins at first.
-func addTerms(builder *pageBuilder, snapshot *registry.Snapshot, first uint64) model.TimeRange {
-	traces := snapshot.ListAddedTraces(first, first+segmentLength)
+func addTerms(builder *pageBuilder, snapshot *registry.Snapshot, first uint64, recent *RecentTerms) model.TimeRange {
 	starts := model.TimeRange{From: math.MaxInt64}
-	snapshot.VisitTraces(traces, func(index int, trace stored.Trace) error {
-		starts.From, starts.To = min(starts.From, traces[index].Start), max(starts.To, traces[index].Start+1)
-		addTerm := func(term uint64) { builder.addTerm(term, index/groupLength) }
+	var missing []model.TraceKey
+	var groups []int
+	for index, trace := range snapshot.ListAddedTraces(first, first+segmentLength) {
+		if trace.Start == 0 {
+			continue
+		}
+		starts.From, starts.To = min(starts.From, trace.Start), max(starts.To, trace.Start+1)
+		terms, isFound := recent.takeTerms(trace)
+		if !isFound {
+			missing, groups = append(missing, trace), append(groups, index/groupLength)
+		}
+		for _, t := range terms {
+			builder.addTerm(t, index/groupLength)
+		}
+	}
+	snapshot.VisitTraces(missing, func(index int, trace stored.Trace) error {
+		addTerm := func(hash uint64) { builder.addTerm(term(hash), groups[index]) }
 		return trace.VisitStoredParts(maxPartSize, func(part []byte) error {
 			filter.VisitTerms(part, addTerm)
 			return nil

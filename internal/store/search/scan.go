@@ -29,7 +29,7 @@ type scan struct {
 	filter *filter.Filter
 	set    *filter.Set
 	// terms has the equalities of filter that the index answers.
-	terms map[filter.Equality]uint64
+	terms map[filter.Equality]term
 	// matches has the newest ones so far, the newest first.
 	matches   []model.TraceKey
 	batchSize int
@@ -41,10 +41,10 @@ func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
 		return page{Error: err.Error()}
 	}
 	s := &scan{Snapshot: snapshot, Query: request.Query, filter: parsed, set: filter.NewSet(parsed)}
-	s.terms, s.batchSize = map[filter.Equality]uint64{}, firstBatchSize
+	s.terms, s.batchSize = map[filter.Equality]term{}, firstBatchSize
 	parsed.MayMatch(func(equality filter.Equality) bool {
-		if term, hasTerm := equality.GetTerm(); hasTerm {
-			s.terms[equality] = term
+		if hash, hasTerm := equality.GetTerm(); hasTerm {
+			s.terms[equality] = term(hash)
 		}
 		return true
 	})
@@ -90,10 +90,10 @@ func (s *scan) isOutOfRange(segment registry.SearchSegment) bool {
 // selectGroups returns the groups of each of segments that can have a match.
 func (s *scan) selectGroups(segments []registry.SearchSegment) []uint64 {
 	groupsByEquality := map[filter.Equality][]uint64{}
-	for equality, term := range s.terms {
+	for equality, t := range s.terms {
 		groups := make([]uint64, len(segments))
-		s.VisitSearchPages(segments, func(pageCount int) int { return selectPage(term, pageCount) },
-			func(index int, page []byte) { groups[index] = findGroups(page, term) })
+		s.VisitSearchPages(segments, func(pageCount int) int { return selectPage(t, pageCount) },
+			func(index int, page []byte) { groups[index] = findGroups(page, t) })
 		groupsByEquality[equality] = groups
 	}
 	selected := make([]uint64, len(segments))

@@ -31,6 +31,8 @@ type fixture struct {
 	t      testing.TB
 	leader *registry.Shard
 	traces map[model.TraceKey][]byte
+	// terms has room for about half of a segment, so the indexer reads the other traces.
+	terms TermCollector
 }
 
 func startFixture(t testing.TB) *fixture {
@@ -42,6 +44,7 @@ func startFixture(t testing.TB) *fixture {
 	group := consensus.GetShardGroup(0)
 	f.WaitUntil("the preferred node leads", func() bool { return f.Nodes[0].GetStatus(group).IsSettled })
 	f.leader = shards[f.Nodes[0].Node]
+	f.terms.Recent = NewRecentTerms(func() int { return segmentLength / 2 * traceOverhead })
 	return f
 }
 
@@ -82,6 +85,9 @@ func (f *fixture) storeBucket(start model.Time, count int) {
 	writer := f.leader.NewWriter(start+bucket, ids...)
 	for _, claim := range claims {
 		trace := registry.StoredTrace{TraceKey: claim.Trace, Location: writer.PutTrace(nil, f.traces[claim.Trace])}
+		if f.terms.HasRoom() {
+			f.terms.AddTrace(claim.Trace, f.traces[claim.Trace])
+		}
 		writer.PutRepresentative(registry.Representative{Record: claim.Record, Trace: trace, IsComplete: true})
 	}
 	require.NoError(f.t, writer.Commit(ctx, registry.Outcome{Finished: ids}))
@@ -109,7 +115,7 @@ func (f *fixture) listTasks(queue registry.Queue) (ids []registry.TaskID, member
 func (f *fixture) runIndexer() (segmentCount int) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
 	defer cancel()
-	require.ErrorIs(f.t, RunIndexer(ctx, f.leader, f), context.DeadlineExceeded)
+	require.ErrorIs(f.t, RunIndexer(ctx, f.leader, f, f.terms.Recent), context.DeadlineExceeded)
 	require.NoError(f.t, f.leader.Read(func(snapshot *registry.Snapshot) {
 		segmentCount = len(snapshot.ListSearchSegments(math.MaxUint64, math.MaxInt))
 	}))
@@ -170,16 +176,31 @@ func TestSearchAgreesWithAScanBeforeAndAfterIndexingAndExpiry(t *testing.T) {
 	})
 }
 
+func TestTermsOfTracesThatAreNeverCommittedAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		for start := origin; f.terms.HasRoom(); start++ {
+			f.terms.AddTrace(model.TraceKey{Start: start}, f.buildTrace(0))
+		}
+		for index := range model.Time(2) {
+			f.storeBucket(origin+index*bucket, segmentLength)
+			f.runIndexer()
+		}
+		require.True(t, f.terms.HasRoom())
+		f.requireMatches(model.TimeRange{To: math.MaxInt64})
+	})
+}
+
 func TestPagesSelectTheGroupsOfATermAndFewOthers(t *testing.T) {
 	const termCount = 50_000
 	builder := new(pageBuilder)
 	for number := range uint64(termCount) {
-		builder.addTerm(model.MixBits(number), int(number%64))
+		builder.addTerm(term(model.MixBits(number)), int(number%64))
 	}
 	pages, falseCount := builder.buildPages(), 0
 	for number := range uint64(2 * termCount) {
-		term := model.MixBits(number)
-		groups := findGroups(pages[selectPage(term, len(pages))], term)
+		sought := term(model.MixBits(number))
+		groups := findGroups(pages[selectPage(sought, len(pages))], sought)
 		if number < termCount {
 			require.NotZero(t, groups>>(number%64)&1)
 		} else if groups != 0 {
@@ -189,7 +210,7 @@ func TestPagesSelectTheGroupsOfATermAndFewOthers(t *testing.T) {
 	require.Less(t, falseCount, termCount/200)
 
 	for number := range uint64(maxEntryCount) {
-		builder.addTerm(model.MixBits(number+termCount), 3)
+		builder.addTerm(term(model.MixBits(number+termCount)), 3)
 	}
 	require.EqualValues(t, 1<<3, builder.unindexed)
 }
