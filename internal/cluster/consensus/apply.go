@@ -93,6 +93,9 @@ func (g *Group) applyEntries(generation uint32, entries []*raftpb.Entry) (result
 		return nil, err
 	}
 	g.appliedIndex.Store(entries[len(entries)-1].GetIndex())
+	if observer, isObserver := g.machine.(CommitObserver); isObserver {
+		observer.ObserveCommit()
+	}
 	g.deleteRows(raftstore.GetRowDeletions(batch))
 	return results, nil
 }

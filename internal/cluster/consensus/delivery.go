@@ -93,8 +93,9 @@ type peerState struct {
 
 // outbox sends messages in order, with one call in flight.
 type outbox struct {
-	// staged collects the messages of one iteration of the event loop.
+	// staged collects messages until the end of an iteration of the event loop in which isDue, or until the next tick.
 	staged      []outgoingMessage
+	isDue       bool
 	queue       *workqueue.Queue[outgoingMessage]
 	queuedBytes atomic.Int64
 	// stagedCount counts all messages, and finishedCount those that have been delivered or dropped.
@@ -146,17 +147,22 @@ func (s *Service) stageMessage(sender *replica, message *raftpb.Message) {
 		envelope: header, message: message, sender: sender, address: peer.address, fencingEpoch: s.fencingEpoch.Load(),
 	}
 	box.staged = append(box.staged, outgoing)
+	// No read waits for a heartbeat without a context, so its response can share the call of this node's own heartbeats.
+	box.isDue = box.isDue || message.GetType() != raftpb.MsgHeartbeatResp || len(message.Context) > 0
 	box.stagedCount.Add(1)
 	box.queuedBytes.Add(outgoing.getQueuedSize())
 }
 
-func (s *Service) flushMessages() {
-	for _, box := range s.stagedOutboxes {
+func (s *Service) flushMessages(isTick bool) {
+	s.stagedOutboxes = slices.DeleteFunc(s.stagedOutboxes, func(box *outbox) bool {
+		if !box.isDue && !isTick {
+			return false
+		}
 		box.queue.PushItems(box.staged...)
 		clear(box.staged)
-		box.staged = box.staged[:0]
-	}
-	s.stagedOutboxes = s.stagedOutboxes[:0]
+		box.staged, box.isDue = box.staged[:0], false
+		return true
+	})
 }
 
 // sendMessages delivers messages in as few calls as possible, and drops the rest after a failed call.

@@ -99,11 +99,14 @@ func (l *leadership) submitRequests() bool {
 		l.queuedReads = nil
 		l.replica.node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.lastReadID))
 	}
+	if len(l.queuedProposals) == 0 || !l.replica.service.pacer.admitProposals(l.replica.group.id, l.queuedProposals) {
+		return hasReads
+	}
 	var entries []*raftpb.Entry
 	for _, queued := range l.queuedProposals {
 		entries = append(entries, queued.entry)
 	}
-	if len(entries) == 0 || !l.proposeEntries(entries...) {
+	if !l.proposeEntries(entries...) {
 		return hasReads
 	}
 	nextIndex := l.replica.log.getLastPosition().Index + 1

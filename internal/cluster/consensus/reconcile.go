@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"flowdedup/internal/cluster/raftstore"
@@ -38,7 +39,9 @@ type follower struct {
 	isRolledBack bool
 	// hasHeartbeatResponse is true if Raft has received one since the last tick.
 	hasHeartbeatResponse bool
-	isReceivingSnapshot  bool
+	// needsProbe is true if Raft has received one since the last processReady.
+	needsProbe          bool
+	isReceivingSnapshot bool
 	// minSnapshotIndex is the leader's applied index at the start of the latest snapshot.
 	minSnapshotIndex uint64
 	earlyDeletion    earlyDeletion
@@ -62,8 +65,17 @@ func (l *leadership) recordResponse(id uint64) {
 func (l *leadership) acceptHeartbeatResponse(id uint64) bool {
 	state := l.getFollower(id)
 	isAccepted := state.currentTicks > 0 || !state.hasHeartbeatResponse
-	state.hasHeartbeatResponse = true
+	state.hasHeartbeatResponse, state.needsProbe = true, state.needsProbe || isAccepted
 	return isAccepted
+}
+
+// onlyAnnouncesCommit reports whether message is a shard's append without entries whose only purpose is its commit
+// index. With its response, it would double the messages of a proposal. Nothing waits for the followers of a shard to
+// apply a command, and the next append or heartbeat has that index too. A member that is being removed gets neither.
+func (l *leadership) onlyAnnouncesCommit(message *raftpb.Message) bool {
+	r := l.replica
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && r.group.id != MetadataGroup &&
+		r.appliedIndex >= l.membershipIndex && !l.getFollower(message.GetTo()).needsProbe
 }
 
 func (l *leadership) isActive(candidate raftstore.Member) bool {

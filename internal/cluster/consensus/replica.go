@@ -209,6 +209,9 @@ func (r *replica) processReady() {
 	}
 	if r.leadership != nil {
 		r.leadership.reportApplied()
+		for _, state := range r.leadership.followers {
+			state.needsProbe = false
+		}
 	}
 }
 
@@ -231,7 +234,7 @@ func (r *replica) updateRole() {
 func (r *replica) routeMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
 		switch {
-		case message.GetTo() == copySenderID:
+		case message.GetTo() == copySenderID, r.leadership != nil && r.leadership.onlyAnnouncesCommit(message):
 		case message.GetTo() == r.id:
 			_ = r.node.Step(message) // Fails only after this replica's removal.
 		case message.GetType() == raftpb.MsgSnap:

@@ -87,8 +87,9 @@ type Service struct {
 	// stored holds what was found on disk, for the start of each group.
 	stored raftstore.Replicas
 	peers  map[model.NodeID]*peerState
-	// stagedOutboxes lists the outboxes that received messages in this iteration of the event loop.
+	// stagedOutboxes lists the outboxes that have staged messages.
 	stagedOutboxes []*outbox
+	pacer          proposalPacer
 }
 
 // New opens the store if one exists and registers the peer methods. Run closes the store.
@@ -199,7 +200,10 @@ func (s *Service) runEventLoop(ctx context.Context) {
 	// The random phase keeps nodes that start together from campaigning at the same instant.
 	timer := time.NewTimer(rand.N(tickInterval))
 	defer timer.Stop()
+	s.pacer.timer = time.NewTimer(0)
+	defer s.pacer.timer.Stop()
 	for isTickScheduled := true; ; {
+		isTick := false
 		select {
 		case <-ctx.Done():
 			return
@@ -210,9 +214,11 @@ func (s *Service) runEventLoop(ctx context.Context) {
 		case <-s.groupsChanged:
 			s.refreshGroups()
 		case <-timer.C:
-			isTickScheduled = false
+			isTick, isTickScheduled = true, false
 			s.space.writeDelay.Store(int64(s.writes.GetDelay()))
 			s.visitReplicas((*replica).handleTick)
+		case <-s.pacer.timer.C:
+			s.pacer.isWaiting = false
 		case event := <-s.events:
 			event()
 			for range len(s.events) {
@@ -220,7 +226,8 @@ func (s *Service) runEventLoop(ctx context.Context) {
 			}
 		}
 		s.visitReplicas((*replica).processReady)
-		s.flushMessages()
+		s.pacer.finishIteration()
+		s.flushMessages(isTick)
 		// Most nodes of a large cluster have no replica, and need no ticks.
 		if !isTickScheduled && slices.ContainsFunc(s.listGroups(), func(g *Group) bool { return g.replica != nil }) {
 			isTickScheduled = true

@@ -95,6 +95,12 @@ type StateMachine interface {
 	Flush(batch *Batch) error
 }
 
+// CommitObserver is a StateMachine that announces its state to the callers of Group.ReadLocal.
+type CommitObserver interface {
+	// ObserveCommit is called once reads observe the batch of the last Flush, and before any proposal of it returns.
+	ObserveCommit()
+}
+
 // MachineFactory is a StateMachine whose quarantined replicas can be merged even at different applied indexes.
 type MachineFactory interface {
 	// NewMachine returns another machine of the same group, whose calls have no effect beyond their batch.

@@ -64,13 +64,11 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	return append([]byte{}, value...), closer.Close()
 }
 
-// HasKey reports whether key exists, without reading its value.
-func (r *Reader) HasKey(key []byte) (isFound bool, err error) {
-	err = r.useIterator(key, append(slices.Clip(key), 0), func(i *pebble.Iterator) error {
-		isFound = i.First()
-		return nil
-	})
-	return isFound, err
+// HasKey reports whether key exists.
+func (r *Reader) HasKey(key []byte) (bool, error) {
+	// An iterator would open a table in every level, whereas Get stops at the newest write of key.
+	value, err := r.Get(key)
+	return value != nil, err
 }
 
 // VisitValues calls visit with the index and the value of each of keys that exists, in key order.

@@ -148,9 +148,11 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 		m.areCursorsDirty = false
 	}
 	batch.Set(newKey(stateTable), codec.Encode(&m.State))
-	m.publishState()
 	return nil
 }
+
+// ObserveCommit implements consensus.CommitObserver.
+func (m *machine) ObserveCommit() { m.publishState() }
 
 func (m *machine) publishState() {
 	m.mutex.Lock()
@@ -159,8 +161,8 @@ func (m *machine) publishState() {
 	m.changed.NotifyAll()
 }
 
-// watchState returns the newest applied state, which a Snapshot may not show yet, and a channel
-// that is closed when it changes. It is safe for concurrent use.
+// watchState returns the newest applied state, and a channel that is closed when it changes. It is safe for concurrent
+// use.
 func (m *machine) watchState() (ShardState, <-chan struct{}) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

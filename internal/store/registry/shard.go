@@ -37,12 +37,13 @@ func (s *Shard) RunWhileLeader(ctx context.Context, lead func(context.Context)) 
 	s.group.RunWhileLeader(ctx, lead)
 }
 
-// WaitUntil blocks until the shard's state satisfies isReady, and Read observes that state.
+// WaitUntil blocks until the shard's state satisfies isReady, and Read observes that state. Like Read, it does not
+// confirm the leadership, because a command that rests on an outdated state is rejected.
 func (s *Shard) WaitUntil(ctx context.Context, isReady func(*ShardState) bool) error {
 	for {
 		state, changed := s.machine.watchState()
 		if isReady(&state) {
-			return s.group.WaitForReadBarrier(ctx)
+			return ctx.Err()
 		}
 		if err := notify.Wait(ctx, changed); err != nil {
 			return err
