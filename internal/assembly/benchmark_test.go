@@ -149,7 +149,7 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 	plan := reportPlan{partitions: n.partitions, timeRange: model.TimeRange{From: n.partitions[0].engine.getReadTo()}}
 	for _, p := range n.partitions {
 		cursor := p.engine.getClosedTo().Add(-10 * time.Second)
-		p.engine.releaseBefore(cursor.Add(-getTraceGap(n.load.settings)), &n.work)
+		p.engine.releaseBefore(cursor.Add(-getTraceGap(n.load.settings)))
 		p.engine.processEpoch(input, &n.work)
 		outputs, _ := p.engine.takeOutputs()
 		plan.outputs = append(plan.outputs, outputs...)
@@ -214,7 +214,7 @@ func BenchmarkTakeover(b *testing.B) {
 				for node.elapsed = 0; b.Loop(); {
 					p := newPartition(0, state, cursor, cmp.Or(source, startStore(b, state.Settings, vfs.Default, b.TempDir())))
 					node.partitions[0], node.elapsed = p, node.elapsed-getCPUTime(b)
-					require.NoError(b, p.engine.restoreTables(&node.work, func() {}))
+					require.NoError(b, p.engine.restoreTables(func() {}))
 					for node.elapsed += getCPUTime(b); p.engine.getClosedTo() < cursor.Add(10*time.Second); {
 						node.runEpoch(b)
 					}

@@ -1,10 +1,10 @@
 package assembly
 
 import (
-	"slices"
 	"unsafe"
 
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 )
 
@@ -55,34 +55,26 @@ type cohort struct {
 	itemCount int
 }
 
-// copyInput replaces the content of r with input, which has runCount in-window runs. It appends
-// the offset of each slice to sliceOffsets.
-func (r *retainedEpoch) copyInput(input *epochInput, runCount int, sliceOffsets []uint32) []uint32 {
+// newRetainedEpoch copies input, which has runCount in-window runs. It appends the offset of each slice to
+// sliceOffsets.
+func newRetainedEpoch(input *epochInput, runCount int, sliceOffsets []uint32) (*retainedEpoch, []uint32) {
+	r := &retainedEpoch{
+		epoch: input.epoch, rules: input.rules, streams: make([]model.StreamID, len(input.slices)),
+		addresses: make([]runAddress, runCount),
+	}
 	size := 0
-	r.streams = r.streams[:0]
-	for _, slice := range input.slices {
-		r.streams = append(r.streams, slice.Stream)
-		sliceOffsets = append(sliceOffsets, uint32(size))
+	for index, slice := range input.slices {
+		r.streams[index], sliceOffsets = slice.Stream, append(sliceOffsets, uint32(size))
 		size += len(slice.Runs)
 	}
-	r.Runs, r.addresses = fitBuffer(r.Runs, size), fitBuffer(r.addresses, runCount)
+	r.Section = summary.Section{Runs: bufferpool.GetFitted(size), Layout: summary.GetLayout(input.rules)}
 	for index, slice := range input.slices {
 		copy(r.Runs[sliceOffsets[index]:], slice.Runs)
 	}
-	r.Layout, r.epoch, r.previousLabelsTo = summary.GetLayout(input.rules), input.epoch, 0
-	if r.rules = input.rules; input.rules.Previous != nil {
+	if input.rules.Previous != nil {
 		r.previousLabelsTo = input.rules.Current.From
 	}
-	return sliceOffsets
-}
-
-// fitBuffer returns a slice of the given length with arbitrary content. It reuses buffer only if
-// that leaves little capacity unused.
-func fitBuffer[Element any](buffer []Element, length int) []Element {
-	if cap(buffer) < length || cap(buffer) > length+length/6 {
-		buffer = slices.Grow([]Element(nil), length+length/32)
-	}
-	return buffer[:length]
+	return r, sliceOffsets
 }
 
 func (r *retainedEpoch) getRun(address runAddress) summary.Run { return r.Runs[address.offset:] }

@@ -10,6 +10,7 @@ import (
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
 	"flowdedup/internal/stream"
@@ -109,7 +110,6 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	layout, epochStart := summary.GetLayout(input.rules), e.settings.GetEpochStart(input.epoch)
 	epochEnd := epochStart.Add(e.settings.EpochLength)
 	e.traces.advanceTime(epochEnd)
-	e.traces.prefetchSubtables()
 	e.extendCohorts(input.epoch)
 	output, inWindowCount, classifiedFrom := &intervalOutput{}, 0, e.getClassifiedFrom()
 	runs := work.sortRuns(input.slices, layout, e.hashSeed)
@@ -118,7 +118,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 	defer lateRuns.flushRecord()
 	work.beginLateTraffic(input, runs)
 	for index := range runs {
-		e.traces.prefetchSlots(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
+		e.traces.prefetchBuckets(runs[min(index+prefetch.Distance, len(runs)-1)].getKey())
 		entry := &runs[index]
 		source := &input.slices[entry.slice]
 		run, arrival := summary.Run(source.Runs[entry.offset:]), epochStart+model.Time(entry.arrivalOffset)
@@ -126,7 +126,7 @@ func (e *engine) classifyRuns(input *epochInput, work *workspace) {
 			e.addIncomingLink(run, entry.getKey(), arrival, work)
 			continue
 		}
-		start := e.traces.recordArrival(entry.getKey(), arrival, work)
+		start := e.traces.recordArrival(entry.getKey(), arrival)
 		lateness := arrival.Sub(start) - e.settings.Window
 		if start < classifiedFrom && (start >= e.records.sealedTo || arrival >= e.reportedTo) {
 			// This happens only after the loss of a checkpoint. The span at start may have been late itself.
@@ -196,12 +196,11 @@ func (e *engine) assignCohort(run *indexedRun, spanCount int, start model.Time) 
 
 // retainEpoch copies input, and adds the inWindowCount of its runs that assignCohort marked to their cohorts.
 func (e *engine) retainEpoch(input *epochInput, runs []indexedRun, inWindowCount int, work *workspace) {
-	retained := new(work.spareEpoch)
-	work.spareEpoch, e.cohorts[len(e.cohorts)-1].retained = retainedEpoch{}, retained
 	if 2*inWindowCount < len(runs) {
 		input = selectInWindowRuns(input, runs)
 	}
-	work.sliceOffsets = retained.copyInput(input, inWindowCount, work.sliceOffsets[:0])
+	retained, sliceOffsets := newRetainedEpoch(input, inWindowCount, work.sliceOffsets[:0])
+	e.cohorts[len(e.cohorts)-1].retained, work.sliceOffsets = retained, sliceOffsets
 	freeAddresses := retained.addresses
 	for index := range runs {
 		if entry := &runs[index]; entry.isInWindow {
@@ -218,7 +217,7 @@ func (e *engine) addIncomingLink(run summary.Run, key tableKey, arrival model.Ti
 		return
 	}
 	e.linkTargets.advanceTime(arrival)
-	e.linkTargets.recordArrival(key, arrival, work)
+	e.linkTargets.recordArrival(key, arrival)
 	source := run.GetLinkedTraceID()
 	work.payload = append(work.payload[:0], source[:]...)
 	// The link outlives the table's entry for that window. Only writeNearestStart reads its age.
@@ -255,7 +254,7 @@ func (e *engine) advanceToEpoch(nextEpoch model.Epoch, work *workspace) {
 	for len(e.cohorts) > 0 && e.settings.GetEpochStart(e.cohorts[0].epoch) < e.getClosedTo() {
 		e.closeCohort(&e.cohorts[0], work)
 		if retained := e.cohorts[0].retained; retained != nil {
-			work.spareEpoch = *retained
+			bufferpool.PutFitted(retained.Runs)
 		}
 		e.cohorts[0], e.cohorts = cohort{}, e.cohorts[1:]
 	}
@@ -328,12 +327,12 @@ func (e *engine) takeOutputs() (outputs []*intervalOutput, completeTo model.Time
 }
 
 // releaseBefore frees what only lookups of times before the given one would need.
-func (e *engine) releaseBefore(before model.Time, work *workspace) {
+func (e *engine) releaseBefore(before model.Time) {
 	e.retainedFrom = max(e.retainedFrom, before)
 	gap := getTraceGap(e.settings)
 	forgottenBefore := min(e.retainedFrom, e.getReadTo().Add(-gap))
-	e.traces.releaseBefore(forgottenBefore, gap, work)
-	e.linkTargets.releaseBefore(forgottenBefore, gap, work)
+	e.traces.releaseBefore(forgottenBefore, gap)
+	e.linkTargets.releaseBefore(forgottenBefore, gap)
 	e.linkIndexes.releaseBefore(e.retainedFrom)
 	e.windowIndexes.releaseBefore(e.retainedFrom)
 }

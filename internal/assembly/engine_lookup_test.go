@@ -23,12 +23,12 @@ func TestLinksBehindThoseOfAHubAreFoundOnALaterPage(t *testing.T) {
 		}
 	}
 	e.traces.advanceTime(windowStart + 10)
-	e.traces.recordArrival(getTableKey(&target, e.hashSeed), windowStart, work)
+	e.traces.recordArrival(getTableKey(&target, e.hashSeed), windowStart)
 	// No millisecond has enough links for an index, and the target's period covers them all.
 	arrival := windowStart + 1
 	for count := 0; count <= maxSkippedLinks; count, arrival = count+minIndexedRecordCount-1, arrival+1 {
 		addLinks(newTraceID(5), hub, arrival, minIndexedRecordCount-1)
-		e.linkTargets.recordArrival(getTableKey(&target, e.hashSeed), arrival, work)
+		e.linkTargets.recordArrival(getTableKey(&target, e.hashSeed), arrival)
 	}
 	expected := []IncomingLink{{Source: newTraceID(3), Arrival: arrival}, {Source: newTraceID(4), Arrival: arrival}}
 	for _, link := range expected {

@@ -62,13 +62,13 @@ func locateDeliveries(deliveries []delivery, id model.TraceID, arrivals model.Ti
 }
 
 func TestLateRecordsBehindAFloodAreFoundOnLaterPages(t *testing.T) {
-	settings, work := newTestSettings(), newTestWorkspace(newTestSettings())
+	settings := newTestSettings()
 	e := newEngine(engineConfig{settings: settings, store: startStore(t, settings, vfs.NewMem(), "/")})
 	id, start := newTraceID(1), settings.Origin
 	arrival := start.Add(settings.Window)
 	e.traces.advanceTime(arrival)
-	e.traces.recordArrival(getTableKey(&id, e.hashSeed), start, work)
-	e.traces.recordArrival(getTableKey(&id, e.hashSeed), arrival, work)
+	e.traces.recordArrival(getTableKey(&id, e.hashSeed), start)
+	e.traces.recordArrival(getTableKey(&id, e.hashSeed), arrival)
 	flood, sought := newSpanRun(newTraceID(2)), newSpanRun(id)
 	lateRuns := lateRecorder{records: &e.records}
 	var expected LateSpans

@@ -5,7 +5,7 @@ import "flowdedup/internal/platform/model"
 // maxPrefetchedQueries is the number of table lookups whose cache misses overlap.
 const maxPrefetchedQueries = 32
 
-// prefetchQueries starts to load the slots that the first of queries read in the engine of p. It returns their number,
+// prefetchQueries starts to load the buckets that the first of queries read in the engine of p. It returns their number,
 // which is at least one. The first query must be of p.
 func (h lookupHandler[Query]) prefetchQueries(p *partition, queries []Query) (count int) {
 	p.engineMutex.RLock()
@@ -17,19 +17,12 @@ func (h lookupHandler[Query]) prefetchQueries(p *partition, queries []Query) (co
 		}
 		switch query := any(&queries[count]).(type) {
 		case *model.TraceID:
-			e.traces.prefetchPeriods(getTableKey(query, e.hashSeed))
+			e.traces.prefetchBuckets(getTableKey(query, e.hashSeed))
 		case *lateQuery:
-			e.traces.prefetchPeriods(getTableKey(&query.ID, e.hashSeed))
+			e.traces.prefetchBuckets(getTableKey(&query.ID, e.hashSeed))
 		case *LinkQuery:
-			e.linkTargets.prefetchPeriods(getTableKey(&query.Target, e.hashSeed))
+			e.linkTargets.prefetchBuckets(getTableKey(&query.Target, e.hashSeed))
 		}
 	}
 	return count
-}
-
-// prefetchPeriods starts to load the slots that listPeriods reads for key.
-func (t *activityTable) prefetchPeriods(key tableKey) {
-	if t.subtables != nil {
-		t.prefetchSlots(key)
-	}
 }

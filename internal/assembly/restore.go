@@ -33,20 +33,20 @@ func findCheckpoint(state *state.State, ranges []model.TimeRange, reportedTo mod
 }
 
 // restoreTables gives the tables the content that they had after the arrivals before the end of e.unrestored.
-func (e *engine) restoreTables(work *workspace, yieldProcessor func()) error {
+func (e *engine) restoreTables(yieldProcessor func()) error {
 	source := e.unrestored
 	if source == (model.TimeRange{}) {
 		return nil
 	}
 	e.traces.advanceTime(source.To)
-	e.traces.reserveSlots(e.store.CountRecords(e.partition, checkpoint.Windows, source))
+	e.traces.reserveEntries(e.store.CountRecords(e.partition, checkpoint.Windows, source))
 	restoreLog := func(table *activityTable, log checkpoint.Log, getPeriod func(checkpoint.Record) period) error {
 		batch := make([]restoredPeriod, 0, min(restoreBatchSize, e.store.CountRecords(e.partition, log, source)))
 		restoreBatch := func() {
 			table.advanceTime(source.To)
 			for index := range batch {
-				table.prefetchSlots(batch[min(index+prefetch.Distance, len(batch)-1)].key)
-				table.restorePeriod(batch[index].key, batch[index].period, work)
+				table.prefetchBuckets(batch[min(index+prefetch.Distance, len(batch)-1)].key)
+				table.restorePeriod(batch[index].key, batch[index].period)
 			}
 			batch = batch[:0]
 			yieldProcessor()

@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
@@ -70,7 +71,7 @@ type Service struct {
 	checkpoints *checkpoint.Store
 	// Tests lower maxOutputSize.
 	maxOutputSize int
-	workspaces    sync.Pool
+	workspaces    bufferpool.Objects[workspace]
 	// schedulerWakeup is pending while the scheduler may have work that no new state announces.
 	schedulerWakeup notify.Signal
 	serviceNames    nameCache
@@ -98,7 +99,6 @@ func New(config Config) (*Service, error) {
 		config:          config,
 		settings:        settings,
 		maxOutputSize:   defaultMaxOutputSize,
-		workspaces:      sync.Pool{New: func() any { return new(workspace) }},
 		schedulerWakeup: notify.NewSignal(),
 	}
 	startedAt := settings.GetEpochStart(config.View.GetState().Frontier)

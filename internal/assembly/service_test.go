@@ -309,11 +309,10 @@ func TestEmptyEpochsOfALongOutageAreSkipped(t *testing.T) {
 func TestEndlessTraceStaysLateBeyondTheRangeOfSlotTimes(t *testing.T) {
 	const gap = 24 * time.Hour
 	table, key, origin := activityTable{gap: uint32(gap.Milliseconds())}, tableKey{hash: 1}, newTestSettings().Origin
-	var work workspace
 	for now := origin; now < origin+3<<32; now = now.Add(time.Hour) {
-		table.releaseBefore(now.Add(-gap), gap/4, &work)
+		table.releaseBefore(now.Add(-gap), gap/4)
 		table.advanceTime(now)
-		require.GreaterOrEqual(t, now.Sub(table.recordArrival(key, now, &work)), min(gap, now.Sub(origin)))
+		require.GreaterOrEqual(t, now.Sub(table.recordArrival(key, now)), min(gap, now.Sub(origin)))
 		require.Len(t, table.listPeriods(key), 1)
 	}
 }

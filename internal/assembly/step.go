@@ -86,7 +86,7 @@ func (s *step) processPartitions(indexes Indexes, maxWorkers int) []stepResult {
 	results := make([]stepResult, len(s.partitions))
 	var startedCount atomic.Int32
 	runWorker := func() {
-		work := s.workspaces.Get().(*workspace)
+		work := s.workspaces.Get()
 		defer s.workspaces.Put(work)
 		work.series = s.series
 		for index := startedCount.Add(1) - 1; int(index) < len(results); index = startedCount.Add(1) - 1 {
@@ -110,10 +110,10 @@ func (s *step) processPartition(index int, indexes Indexes, rules []model.EpochR
 	if p.isDiscarded.Load() {
 		return stepResult{}
 	}
-	if err := p.engine.restoreTables(work, s.yieldProcessor); err != nil {
+	if err := p.engine.restoreTables(s.yieldProcessor); err != nil {
 		return stepResult{progress: progress{nextEpoch: p.engine.nextEpoch}, err: err}
 	}
-	p.engine.releaseBefore(getRetainedFrom(s.state), work)
+	p.engine.releaseBefore(getRetainedFrom(s.state))
 	for epoch := s.first; epoch <= s.last; epoch++ {
 		s.yieldProcessor()
 		input := epochInput{epoch: epoch, rules: rules[epoch-s.first], slices: indexes.GetSlices(epoch, index)}

@@ -8,57 +8,58 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/platform/prefetch"
 )
 
 const (
 	// maxRetainedTime bounds the time between an activityTable's release time and its newest arrival.
-	// Twice that fits in a slot's 32-bit times.
+	// Twice that, plus the longest window and lookback, fits in an entry's 32-bit times.
 	maxRetainedTime = 24 * 24 * time.Hour
 
-	// A subtable is rebuilt when it is fuller than maxLoadPercent, with room to reach it again.
-	maxLoadPercent     = 93
-	rebuiltLoadPercent = 80
-	// minOverflowSlots is the lowest number of slots after the last home.
-	minOverflowSlots = 4
-	// typicalProbeSize is the number of bytes from the home slot on that a typical insertion moves.
-	typicalProbeSize = 256
+	blockEntryCount = 256
+	// The oldest block is removed once at most one survivorDivisor-th of its entries are unreleased.
+	survivorDivisor = 16
+	// earlierKeySize estimates the memory of an element of activityTable.earlier, without its periods.
+	earlierKeySize = 80
 )
 
 // tableKey is a 72-bit hash of a trace ID.
 type tableKey struct {
 	// hash is never zero.
-	hash     uint64
-	subtable uint8
+	hash uint64
+	tag  uint8
 }
 
-// tableSlot is one period of activity. It is empty if hash is zero. Times are modulo 2^32 ms.
-type tableSlot struct {
+// tableEntry is the newest period of a key, whose tag is in the index. It is empty if hash is zero. Times are
+// modulo 2^32 ms.
+type tableEntry struct {
 	hash        uint64
 	first, last uint32
 }
 
-// subtable is an open-addressing table with linear probing that keeps its hashes in descending order,
-// and does not wrap around. So the search for an absent hash is short even at a high load, and a rebuild
-// is sequential. The last slot is empty.
-type subtable struct {
-	slots []tableSlot
-	// A search starts in one of the first homeCount slots.
-	homeCount, freeCount int32
+// entryBlock holds consecutive entries. startedAt is the last arrival that the first of them had when it was added.
+type entryBlock struct {
+	entries   *[blockEntryCount]tableEntry
+	startedAt model.Time
 }
 
 // period is a sequence of arrivals of one trace ID, each less than a gap after the one before.
 type period struct{ first, last model.Time }
 
-// activityTable maps trace IDs to their periods of activity. An ID that returns after a gap gets
-// another slot, so its earlier periods stay readable until they are released.
+// activityTable maps trace IDs to their periods of activity, which stay readable until they are released.
 //
-// The table is split by 8 bits of the key. Those bits need no storage, and a rebuild touches 1/256
-// of the memory at a time.
+// Nearly all periods end in the order in which they start. So the entries are a queue, which is written and released
+// sequentially, and a search reads one cache line of a compact index (journal/pipeline-cost.md).
 type activityTable struct {
-	gap       uint32
-	subtables *[256]subtable
-	slotCount int
+	gap uint32
+	// blocks holds the entries with the numbers in [head, tail). head is a positive multiple of blockEntryCount.
+	blocks     []entryBlock
+	head, tail uint32
+	// spareBlocks holds the memory of the blocks that the last release has removed.
+	spareBlocks []entryBlock
+	buckets     []bucket
+	// earlier holds the periods that precede an entry's, in ascending order. earlierCount is their number.
+	earlier      map[tableKey][]period
+	earlierCount int
 	// now is at or after every stored time.
 	now model.Time
 	// Periods that ended before releasedBefore may have been removed.
@@ -68,187 +69,193 @@ type activityTable struct {
 // getTableKey hashes id independently of its partition. Every owner must use the same seed.
 func getTableKey(id *model.TraceID, seed uint64) tableKey {
 	hash := xxh3.Hash128Seed(id[:], seed)
-	return tableKey{hash: max(hash.Lo, 1), subtable: uint8(hash.Hi)}
+	return tableKey{hash: max(hash.Lo, 1), tag: uint8(hash.Hi)}
 }
 
 // advanceTime prepares the table for arrivals at or before now.
-func (t *activityTable) advanceTime(now model.Time) {
-	if t.subtables == nil {
-		t.subtables = new([256]subtable)
-	}
-	t.now = now
-}
-
-func (t *activityTable) prefetchSubtables() {
-	prefetch.LoadBytes(t.subtables[:], int(unsafe.Sizeof(*t.subtables)))
-}
-
-// prefetchSlots starts to load the slots that recordArrival reads for key.
-func (t *activityTable) prefetchSlots(key tableKey) {
-	sub := &t.subtables[key.subtable]
-	prefetch.LoadBytes(sub.slots[sub.getHome(key.hash):], typicalProbeSize)
-}
+func (t *activityTable) advanceTime(now model.Time) { t.now = now }
 
 // recordArrival records an arrival, which is not before any earlier one, and returns the start of its
 // period. A start before releasedBefore may be replaced by a later time before releasedBefore.
-func (t *activityTable) recordArrival(key tableKey, arrival model.Time, work *workspace) model.Time {
-	sub := &t.subtables[key.subtable]
-	if sub.freeCount <= 0 {
-		t.rebuildSubtable(sub, work)
+func (t *activityTable) recordArrival(key tableKey, arrival model.Time) model.Time {
+	switch entry := t.findEntry(key); {
+	case entry == nil:
+		t.addEntry(key, period{arrival, arrival})
+	case uint32(arrival)-entry.last < t.gap:
+		entry.last = uint32(arrival)
+		return arrival - model.Time(entry.last-entry.first)
+	default:
+		t.replacePeriod(key, entry, period{arrival, arrival})
 	}
-	slots := sub.findSlots(key.hash)
-	// The newest period comes first, and no other can continue.
-	if newest := &slots[0]; newest.hash == key.hash && uint32(arrival)-newest.last < t.gap {
-		newest.last = uint32(arrival)
-		return arrival - model.Time(newest.last-newest.first)
-	}
-	t.insertSlot(sub, slots, tableSlot{hash: key.hash, first: uint32(arrival), last: uint32(arrival)}, work)
 	return arrival
 }
 
 // restorePeriod merges part into the period that it overlaps or continues, or adds it as a new one. The parts of one
 // period come in time order, but those of different periods need not.
-func (t *activityTable) restorePeriod(key tableKey, part period, work *workspace) {
-	sub := &t.subtables[key.subtable]
-	if sub.freeCount <= 0 {
-		t.rebuildSubtable(sub, work)
+func (t *activityTable) restorePeriod(key tableKey, part period) {
+	switch entry := t.findEntry(key); {
+	case entry == nil:
+		t.addEntry(key, part)
+	case t.decodeTime(entry.first) > part.last:
+		t.restoreEarlierPeriod(key, part)
+	case part.first-t.decodeTime(entry.last) < model.Time(t.gap):
+		entry.last = uint32(max(part.last, t.decodeTime(entry.last)))
+	default:
+		t.replacePeriod(key, entry, part)
 	}
-	slots := sub.findSlots(key.hash)
-	for slots[0].hash == key.hash && t.decodeTime(slots[0].first) > part.last {
-		slots = slots[1:]
+}
+
+func (t *activityTable) restoreEarlierPeriod(key tableKey, part period) {
+	periods := t.earlier[key]
+	index := len(periods)
+	for index > 0 && periods[index-1].first > part.last {
+		index--
 	}
-	if found := &slots[0]; found.hash == key.hash && part.first-t.decodeTime(found.last) < model.Time(t.gap) {
-		found.last = uint32(max(part.last, t.decodeTime(found.last)))
+	if index > 0 && part.first-periods[index-1].last < model.Time(t.gap) {
+		periods[index-1].last = max(part.last, periods[index-1].last)
 	} else {
-		t.insertSlot(sub, slots, tableSlot{hash: key.hash, first: uint32(part.first), last: uint32(part.last)}, work)
+		t.insertEarlierPeriod(key, index, part)
 	}
 }
 
-// reserveSlots makes room for periodCount periods in an empty table.
-func (t *activityTable) reserveSlots(periodCount int) {
-	for index := 0; index < len(t.subtables) && periodCount >= len(t.subtables); index++ {
-		t.resizeSubtable(&t.subtables[index], nil, periodCount/len(t.subtables))
+// replacePeriod makes next the newest period of key, whose entry is given.
+func (t *activityTable) replacePeriod(key tableKey, entry *tableEntry, next period) {
+	if previous := t.decodePeriod(entry); previous.last >= t.releasedBefore {
+		t.insertEarlierPeriod(key, len(t.earlier[key]), previous)
 	}
+	entry.first, entry.last = uint32(next.first), uint32(next.last)
 }
 
-// insertSlot puts moved at the start of slots, a suffix of sub. The following periods move up, as far as the first slot
-// that is empty or released.
-func (t *activityTable) insertSlot(sub *subtable, slots []tableSlot, moved tableSlot, work *workspace) {
-	index := 0
-	for ; moved.hash != 0 && !t.isReleased(moved); index++ {
-		moved, slots[index] = slots[index], moved
+func (t *activityTable) insertEarlierPeriod(key tableKey, index int, added period) {
+	if t.earlier == nil {
+		t.earlier = map[tableKey][]period{}
 	}
-	sub.freeCount -= int32(convertToInt(moved.hash == 0))
-	if index == len(slots) {
-		t.rebuildSubtable(sub, work)
-	}
+	t.earlier[key], t.earlierCount = slices.Insert(t.earlier[key], index, added), t.earlierCount+1
 }
 
-func (t *activityTable) isReleased(slot tableSlot) bool {
-	return t.decodeTime(slot.last) < t.releasedBefore
+// addEntry appends an entry for key, which has none.
+func (t *activityTable) addEntry(key tableKey, added period) {
+	if t.isIndexFull() {
+		t.rebuildIndex(int(t.tail - t.head))
+	}
+	if t.tail%blockEntryCount == 0 {
+		t.addBlock(added.last)
+	}
+	*t.getEntry(t.tail) = tableEntry{hash: key.hash, first: uint32(added.first), last: uint32(added.last)}
+	t.insertNumber(key, t.tail)
+	t.tail++
+}
+
+func (t *activityTable) addBlock(startedAt model.Time) {
+	added := entryBlock{startedAt: startedAt}
+	if last := len(t.spareBlocks) - 1; last >= 0 {
+		added.entries = t.spareBlocks[last].entries
+		t.spareBlocks = slices.Delete(t.spareBlocks, last, last+1)
+		clear(added.entries[:])
+	} else {
+		added.entries = new([blockEntryCount]tableEntry)
+	}
+	t.blocks = append(t.blocks, added)
+}
+
+func (t *activityTable) getEntry(number uint32) *tableEntry {
+	return &t.blocks[(number-t.head)/blockEntryCount].entries[number%blockEntryCount]
 }
 
 // findStart returns the start of the period that an arrival would continue, as recordArrival does, or zero.
 func (t *activityTable) findStart(key tableKey, arrival model.Time) model.Time {
-	slots := t.subtables[key.subtable].findSlots(key.hash)
-	if len(slots) > 0 && slots[0].hash == key.hash && uint32(arrival)-slots[0].last < t.gap {
-		return t.decodeTime(slots[0].first)
+	if entry := t.findEntry(key); entry != nil && uint32(arrival)-entry.last < t.gap {
+		return t.decodeTime(entry.first)
 	}
 	return 0
 }
 
 // listPeriods returns the periods of key in ascending order.
-func (t *activityTable) listPeriods(key tableKey) (periods []period) {
-	if t.subtables == nil {
-		return nil
+func (t *activityTable) listPeriods(key tableKey) []period {
+	if entry := t.findEntry(key); entry != nil {
+		return append(slices.Clip(t.earlier[key]), t.decodePeriod(entry))
 	}
-	for _, slot := range t.subtables[key.subtable].findSlots(key.hash) {
-		if slot.hash != key.hash {
-			break
-		}
-		periods = append(periods, period{first: t.decodeTime(slot.first), last: t.decodeTime(slot.last)})
-	}
-	slices.Reverse(periods)
-	return periods
+	return nil
 }
 
 // releaseBefore allows the removal of the periods that ended before the given time, which is at least one
-// gap before the next arrival. Each subtable is rebuilt once while that time advances by
-// sweepPeriod, so memory shrinks without new arrivals.
-func (t *activityTable) releaseBefore(before model.Time, sweepPeriod time.Duration, work *workspace) {
-	previous := t.releasedBefore
-	t.releasedBefore = max(previous, before)
-	if t.subtables == nil {
-		return
+// gap before the next arrival. Their memory is freed when that time has advanced by about sweepPeriod at the latest,
+// also without new arrivals.
+func (t *activityTable) releaseBefore(before model.Time, sweepPeriod time.Duration) {
+	isSweepDue := before.Truncate(sweepPeriod) > t.releasedBefore
+	t.releasedBefore = max(t.releasedBefore, before)
+	t.spareBlocks = slices.Delete(t.spareBlocks, 0, len(t.spareBlocks))
+	for len(t.blocks) > 0 && t.isOldestBlockDue(sweepPeriod) {
+		t.removeOldestBlock()
 	}
-	count, period := model.Time(len(t.subtables)), model.Time(max(sweepPeriod.Milliseconds(), 1))
-	from, to := count*previous/period, count*before/period
-	for index := max(from, to-count); index < to; index++ {
-		if sub := &t.subtables[index%count]; len(sub.slots) > 0 {
-			t.rebuildSubtable(sub, work)
-		}
+	t.shrinkIndex()
+	if isSweepDue {
+		t.releaseEarlierPeriods()
 	}
 }
 
-// rebuildSubtable removes the released periods of sub and resizes it.
-func (t *activityTable) rebuildSubtable(sub *subtable, work *workspace) {
-	work.slots = resizeBuffer(work.slots, len(sub.slots))
-	live, liveCount := work.slots, 0
-	for _, slot := range sub.slots {
+func (t *activityTable) isOldestBlockDue(sweepPeriod time.Duration) bool {
+	oldest, survivorCount := t.blocks[0], 0
+	if oldest.startedAt >= t.releasedBefore {
+		return false
+	}
+	for index := range oldest.entries {
+		survivorCount += t.countUnreleased(&oldest.entries[index])
+	}
+	return survivorCount <= blockEntryCount/survivorDivisor || oldest.startedAt.Add(sweepPeriod) < t.releasedBefore
+}
+
+// countUnreleased returns 1 or 0.
+func (t *activityTable) countUnreleased(entry *tableEntry) int {
+	return convertToInt(entry.hash != 0) & convertToInt(t.decodeTime(entry.last) >= t.releasedBefore)
+}
+
+// removeOldestBlock moves the block's unreleased entries to the end of the queue.
+func (t *activityTable) removeOldestBlock() {
+	type survivor struct {
+		key tableKey
+		period
+	}
+	oldest, survivors := t.blocks[0], make([]survivor, 0, blockEntryCount/survivorDivisor)
+	for index := range oldest.entries {
+		if entry := &oldest.entries[index]; t.countUnreleased(entry) > 0 {
+			survivors = append(survivors, survivor{t.findKey(t.head + uint32(index)), t.decodePeriod(entry)})
+		}
+	}
+	t.blocks[0], t.blocks, t.spareBlocks = entryBlock{}, t.blocks[1:], append(t.spareBlocks, oldest)
+	t.head += blockEntryCount
+	t.tail = max(t.tail, t.head)
+	for _, moved := range survivors {
 		// Clamping keeps the start of an endless period within the range of 32 bits.
-		slot.first = uint32(max(t.decodeTime(slot.first), t.releasedBefore-1))
-		live[liveCount] = slot
-		liveCount += convertToInt(slot.hash != 0) &^ convertToInt(t.isReleased(slot))
+		t.addEntry(moved.key, period{max(moved.first, t.releasedBefore-1), moved.last})
 	}
-	t.resizeSubtable(sub, live[:liveCount], liveCount)
 }
 
-// resizeSubtable replaces the content of sub with live, in a size that suits periodCount periods.
-func (t *activityTable) resizeSubtable(sub *subtable, live []tableSlot, periodCount int) {
-	t.slotCount -= len(sub.slots)
-	homeCount := periodCount*100/rebuiltLoadPercent + 2
-	for overflowCount := minOverflowSlots + homeCount/128; !sub.setSlots(live, homeCount, overflowCount); {
-		overflowCount *= 2
-	}
-	t.slotCount += len(sub.slots)
-}
-
-// setSlots replaces the content with live, which is in descending order. It reports whether that leaves
-// at least half of the overflowCount slots after the last home empty.
-func (s *subtable) setSlots(live []tableSlot, minHomeCount, overflowCount int) bool {
-	s.slots = fitBuffer(s.slots, minHomeCount+overflowCount)
-	s.slots = s.slots[:cap(s.slots)]
-	clear(s.slots)
-	s.homeCount = int32(len(s.slots) - overflowCount)
-	s.freeCount = int32(int(s.homeCount)*maxLoadPercent/100 - len(live))
-	usable, next := s.slots[:len(s.slots)-overflowCount/2], 0
-	for _, slot := range live {
-		// Unlike max, this compiles without a branch, which would be unpredictable.
-		distance := s.getHome(slot.hash) - next
-		if next += distance &^ (distance >> 63); next >= len(usable) {
-			return false
+// releaseEarlierPeriods builds a new map, because Go's never shrink.
+func (t *activityTable) releaseEarlierPeriods() {
+	earlier := t.earlier
+	t.earlier, t.earlierCount = nil, 0
+	for key, periods := range earlier {
+		for _, candidate := range periods {
+			if candidate.last >= t.releasedBefore {
+				t.insertEarlierPeriod(key, len(t.earlier[key]), candidate)
+			}
 		}
-		usable[next] = slot
-		next++
 	}
-	return true
 }
 
 func (t *activityTable) decodeTime(stored uint32) model.Time {
 	return t.now - model.Time(uint32(t.now)-stored)
 }
 
-func (t *activityTable) getMemorySize() int { return t.slotCount * int(unsafe.Sizeof(tableSlot{})) }
+func (t *activityTable) decodePeriod(entry *tableEntry) period {
+	return period{first: t.decodeTime(entry.first), last: t.decodeTime(entry.last)}
+}
 
-func (s *subtable) getHome(hash uint64) int { return int((^hash >> 32) * uint64(s.homeCount) >> 32) }
-
-// findSlots returns the slots from the first that has hash, or from where hash belongs.
-func (s *subtable) findSlots(hash uint64) []tableSlot {
-	index := s.getHome(hash)
-	for index < len(s.slots) && s.slots[index].hash > hash {
-		index++
-	}
-	return s.slots[index:]
+func (t *activityTable) getMemorySize() int {
+	return (len(t.blocks)+len(t.spareBlocks))*blockEntryCount*int(unsafe.Sizeof(tableEntry{})) +
+		len(t.buckets)*int(unsafe.Sizeof(bucket{})) +
+		len(t.earlier)*earlierKeySize + t.earlierCount*int(unsafe.Sizeof(period{}))
 }
 
 // convertToInt returns 1 for true and 0 for false. It compiles without a branch.

@@ -23,7 +23,7 @@ type indexedRun struct {
 	hash          uint64
 	slice, offset uint32
 	arrivalOffset uint16
-	subtable      uint8
+	tag           uint8
 	kind          summary.Kind
 	spanCount     uint8
 	// If isInWindow, the run's window opened at startOffset in the epoch of engine.cohorts[cohort].
@@ -51,10 +51,7 @@ type groupedRun struct {
 // processor's cache.
 type workspace struct {
 	unsortedRuns, sortedRuns []indexedRun
-	slots                    []tableSlot
 	sliceOffsets             []uint32
-	// spareEpoch has the buffers of the epoch that was closed last, or is zero.
-	spareEpoch retainedEpoch
 
 	traces []groupedTrace
 	// runTraces has the index in traces for each run of the closing cohort.
@@ -84,7 +81,7 @@ func resizeBuffer[Element any](buffer []Element, length int) []Element {
 	return slices.Grow(buffer[:0], length)[:length]
 }
 
-func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, subtable: r.subtable} }
+func (r *indexedRun) getKey() tableKey { return tableKey{hash: r.hash, tag: r.tag} }
 
 // sortRuns returns the runs of one epoch ordered by arrival, then by slice, then by offset.
 func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed uint64) []indexedRun {
@@ -95,7 +92,7 @@ func (w *workspace) sortRuns(sources []stream.Slice, layout summary.Layout, seed
 			key := getTableKey(run.GetTraceID(), seed)
 			runs = append(runs, indexedRun{})
 			added := &runs[len(runs)-1]
-			added.hash, added.subtable = key.hash, key.subtable
+			added.hash, added.tag = key.hash, key.tag
 			added.kind, added.spanCount = run.GetKind(), uint8(run.GetSpanCount())
 			added.slice, added.offset, added.arrivalOffset = uint32(index), uint32(offset), uint16(run.GetArrivalOffset())
 		}
@@ -222,9 +219,7 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 		}
 		w.spans = retained.AppendSpans(w.spans, int(grouped.offset))
 		w.matches |= run.GetMatches()
-		for range run.GetSpanCount() {
-			w.spanRuns = append(w.spanRuns, int32(index))
-		}
+		w.spanRuns = appendRepeated(w.spanRuns, int32(index), run.GetSpanCount())
 		if start < retained.previousLabelsTo {
 			for index := firstSpan; index < len(w.spans); index++ {
 				w.spans[index].UsePreviousRules()
@@ -236,6 +231,18 @@ func (w *workspace) loadTrace(source *cohort, trace *groupedTrace, start model.T
 		slices.SortFunc(w.linkTargets, model.TraceID.Compare)
 		w.linkTargets = slices.Compact(w.linkTargets)
 	}
+}
+
+// appendRepeated appends value count times, for the spans of one run. A fixed number of stores has no branch to
+// mispredict.
+func appendRepeated(values []int32, value int32, count int) []int32 {
+	const maxCount = 16
+	start, block := len(values), [4]int32{value, value, value, value}
+	values = slices.Grow(values, maxCount)
+	added := (*[maxCount]int32)(values[start : start+maxCount])
+	*(*[4]int32)(added[0:]), *(*[4]int32)(added[4:]) = block, block
+	*(*[4]int32)(added[8:]), *(*[4]int32)(added[12:]) = block, block
+	return values[:start+count]
 }
 
 // getLastArrival returns the arrival of the last run of a trace from groupTraces.

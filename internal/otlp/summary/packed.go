@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-	"sync"
 
 	"flowdedup/internal/platform/bufferpool"
 )
@@ -62,7 +61,7 @@ type templateLocation struct {
 	section, tag uint16
 }
 
-var packers = sync.Pool{New: func() any { return new(packer) }}
+var packers bufferpool.Objects[packer]
 
 // AppendPacked appends the packed form of the concatenation of up to 65,536 sections to output, which comes from
 // bufferpool. It calls yield to share the processor.
@@ -74,7 +73,7 @@ func AppendPacked(output []byte, sections [][]byte, layout Layout, yield func())
 	maxSize := 1 + size + size/linkSize*controlSize
 	output = bufferpool.Resize(output, len(output)+maxSize)[:len(output)]
 	output = append(output, byte(layout))
-	p := packers.Get().(*packer)
+	p := packers.Get()
 	defer packers.Put(p)
 	p.sections, p.starts = sections, p.starts[:0]
 	p.templateBits = min(bits.Len(uint(size/bytesPerRepeatedTemplate)), maxRepeatedTemplateBits)

@@ -240,34 +240,32 @@ func (s Section) AppendSpans(spans []Span, offset int) []Span {
 	run, template := Run(s.Runs[offset:]), s.getTemplate(offset)
 	start, count := len(spans), run.GetSpanCount()
 	spans = slices.Grow(spans, count)[:start+count]
-	added, labels := spans[start:], template[serviceHashSize+count:]
-	service := ServiceHash(getWord(template, 0)) & serviceHashMask
-	for index := range added {
-		span := &added[index]
-		span.Service, span.Label, span.PreviousLabel = service, getWord(labels, index), 0
-		if s.Layout == DualLabel {
-			span.PreviousLabel = getWord(labels, count+index)
-		}
-	}
+	added := spans[start:]
 	if run.isVersion5() {
-		run.decodeVersion5Spans(added, template[serviceHashSize:])
+		run.decodeVersion5Spans(added, template)
 	} else {
-		run.decodeSpans(added, template[serviceHashSize:])
+		run.decodeSpans(added, template)
+	}
+	for index := 0; s.Layout == DualLabel && index < count; index++ {
+		added[index].PreviousLabel = getWord(template[serviceHashSize+count:], count+index)
 	}
 	return spans
 }
 
-// decodeSpans sets the fields of spans other than the service and the labels. codes is that part of the template.
-func (r Run) decodeSpans(spans []Span, codes []byte) {
+// decodeSpans sets the fields of spans, with a PreviousLabel of zero. It has one loop, because the processor
+// mispredicts the end of each.
+func (r Run) decodeSpans(spans []Span, template []byte) {
 	// The word before the first ID stands for the parent number zero.
 	ids, times := r[headerSize-idSize:], r[r.getOptionsOffset()-len(spans)*timesSize:]
-	ignored := r.getIgnoreFlags()
+	codes, labels := template[serviceHashSize:][:len(spans)], template[serviceHashSize+len(spans):]
+	service, ignored := ServiceHash(getWord(template, 0))&serviceHashMask, r.getIgnoreFlags()
 	for index := range spans {
-		span, code, field := &spans[index], codes[index], times[index*timesSize:][:timesSize]
+		span, code, field := &spans[index], codes[index], (*[timesSize]byte)(times[index*timesSize:])
 		word := binary.LittleEndian.Uint32(field[timesSize-4:]) >> 8
 		parentNumber := int(code & (1<<parentBits - 1))
 		span.ID, span.ParentID = getWord(ids, 1+index), getWord(ids, parentNumber)&uint64(-parentNumber>>63)
-		span.TimeDigest = TimeDigest(getWord(field, 0))&^ignoreFlags | TimeDigest(ignored)<<ignoreShift
+		span.Service, span.Label, span.PreviousLabel = service, getWord(labels, index), 0
+		span.TimeDigest = TimeDigest(getWord(field[:], 0))&^ignoreFlags | TimeDigest(ignored)<<ignoreShift
 		span.Duration = model.SpanDuration(word & (1<<model.SpanDurationBits - 1))
 		span.Class = Class(word>>model.SpanDurationBits)<<kindBits | Class(code>>parentBits)
 		ignored >>= 2

@@ -62,12 +62,14 @@ func (r Run) setDuration(slot int, code model.DurationCode) {
 
 // decodeVersion5Spans is decodeSpans. A duration is that of the run's longest span with the same ParentID, or of the
 // span itself for a root. It is arbitrary if the parent is another span of the run. A consumer has the kind server.
-func (r Run) decodeVersion5Spans(spans []Span, codes []byte) {
+func (r Run) decodeVersion5Spans(spans []Span, template []byte) {
+	codes, labels := template[serviceHashSize:], template[serviceHashSize+len(spans):]
 	ids, digests := r[r.getIDOffset():], r[r.getVersion5TemplateOffset()-len(spans)*digestSize:]
 	slotBias := r.getRootSlotCount() - len(spans)
 	for index := range spans {
 		span, code := &spans[index], codes[index]
-		span.ID = getWord(ids, index)
+		span.Service = ServiceHash(getWord(template, 0)) & serviceHashMask
+		span.ID, span.Label, span.PreviousLabel = getWord(ids, index), getWord(labels, index), 0
 		span.ParentID = getWord(ids, int(code&parentIndexMask)) * uint64(code/hasParentFlag&1)
 		span.TimeDigest = TimeDigest(getWord(digests, index))
 		span.Duration = model.NewSpanDuration(r.getDuration(max(int(code&parentIndexMask)+slotBias, 0)))

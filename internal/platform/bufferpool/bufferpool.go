@@ -1,4 +1,4 @@
-// Package bufferpool recycles byte slices in power-of-two size classes.
+// Package bufferpool recycles byte slices in size classes, and objects that hold buffers.
 //
 // It does not use sync.Pool, which keeps an item where only one processor finds it. On a machine
 // with many cores, most requests for a large buffer would miss (journal/wake-ups.md).
@@ -7,10 +7,7 @@ package bufferpool
 import (
 	"cmp"
 	"math/bits"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 )
 
 const (
@@ -18,23 +15,19 @@ const (
 	maxClass = 26 // 64 MiB
 	// maxFreeSize bounds the total size of the free buffers, whatever SetLimit allows.
 	maxFreeSize = 256 << 20
-	// A buffer that stays unused for a whole trimInterval is left to the garbage collector.
-	trimInterval = 30 * time.Second
 )
 
-// freeLists[class] holds buffers of 1<<class bytes.
-var freeLists [maxClass + 1]freeList
+// freeLists[class][step] holds buffers of getFittedSize(class, step) bytes. Only GetFitted uses steps above zero.
+var freeLists [maxClass + 1][stepCount]freeList
 
 // freeSize is the total size of the buffers in freeLists. A limit of zero stands for maxFreeSize.
 var freeSize, limit atomic.Int64
 
-// freeList is a stack, so that the buffer which is most likely in a CPU cache is reused first.
+// freeList holds buffers of one size.
 type freeList struct {
-	mutex   sync.Mutex
-	buffers [][]byte
-	// unusedCount is the lowest length of buffers since the last trim.
-	unusedCount     int
-	isTrimScheduled bool
+	stack[[]byte]
+	// size is the total capacity of the buffers.
+	size atomic.Int64
 }
 
 // SetLimit bounds the total size of the free buffers, in bytes.
@@ -46,7 +39,7 @@ func Get(length int) []byte {
 	if class > maxClass {
 		return make([]byte, length, length+length/2)
 	}
-	if buffer := freeLists[class].popBuffer(); buffer != nil {
+	if buffer := freeLists[class][0].popBuffer(); buffer != nil {
 		return buffer[:length]
 	}
 	return AllocateTable[byte](1 << class)[:length]
@@ -75,64 +68,44 @@ func Append(buffer, data []byte) []byte {
 // Put recycles the whole capacity of buffer, which the caller must not use afterwards. The buffer
 // may be nil and need not come from Get.
 func Put(buffer []byte) {
-	class, maxSize := bits.Len(uint(cap(buffer)))-1, cmp.Or(limit.Load(), maxFreeSize)
-	if class < minClass || class > maxClass {
-		return
+	if class := bits.Len(uint(cap(buffer))) - 1; class >= minClass && class <= maxClass {
+		recycleBuffer(&freeLists[class][0], buffer[:0:1<<class])
 	}
-	freeLists[class].pushBuffer(buffer[: 0 : 1<<class])
+}
+
+func recycleBuffer(list *freeList, buffer []byte) {
+	list.pushBuffer(buffer)
 	// Dropping buffer itself would let the remains of one burst exclude the other classes until the next trim.
-	for freeSize.Load() > maxSize {
+	for freeSize.Load() > cmp.Or(limit.Load(), maxFreeSize) {
 		findLargestList().popBuffer()
 	}
 }
 
 func findLargestList() *freeList {
-	largest, largestSize := &freeLists[minClass], 0
+	largest := &freeLists[minClass][0]
 	for class := minClass; class <= maxClass; class++ {
-		list := &freeLists[class]
-		list.mutex.Lock()
-		if size := len(list.buffers) << class; size > largestSize {
-			largest, largestSize = list, size
+		for step := range stepCount {
+			if list := &freeLists[class][step]; list.size.Load() > largest.size.Load() {
+				largest = list
+			}
 		}
-		list.mutex.Unlock()
 	}
 	return largest
 }
 
 func (l *freeList) popBuffer() []byte {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	last := len(l.buffers) - 1
-	if last < 0 {
-		return nil
-	}
-	buffer := l.buffers[last]
-	l.buffers, l.unusedCount = slices.Delete(l.buffers, last, last+1), min(l.unusedCount, last)
-	freeSize.Add(-int64(cap(buffer)))
+	buffer := l.popItem()
+	l.dropItem(buffer)
 	return buffer
 }
 
 func (l *freeList) pushBuffer(buffer []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.buffers = append(l.buffers, buffer)
+	l.size.Add(int64(cap(buffer)))
 	freeSize.Add(int64(cap(buffer)))
-	l.scheduleTrim()
+	l.pushItem(buffer, l)
 }
 
-func (l *freeList) scheduleTrim() {
-	if !l.isTrimScheduled && len(l.buffers) > 0 {
-		l.isTrimScheduled, l.unusedCount = true, len(l.buffers)
-		time.AfterFunc(trimInterval, l.trimUnused)
-	}
-}
-
-func (l *freeList) trimUnused() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, buffer := range l.buffers[:l.unusedCount] {
-		freeSize.Add(-int64(cap(buffer)))
-	}
-	l.buffers, l.isTrimScheduled = slices.Delete(l.buffers, 0, l.unusedCount), false
-	l.scheduleTrim()
+func (l *freeList) dropItem(buffer []byte) {
+	l.size.Add(-int64(cap(buffer)))
+	freeSize.Add(-int64(cap(buffer)))
 }

@@ -73,3 +73,13 @@ func TestHugePagesKeepPointersAcrossACollection(t *testing.T) {
 	}
 	require.Len(t, bufferpool.AllocateHugePages[byte](2*bufferpool.HugePageSize), 2*bufferpool.HugePageSize)
 }
+
+func TestFittedBufferWastesLittleAndIsReused(t *testing.T) {
+	for length := 513; length < 3<<20; length += 1 + length/50 {
+		first := bufferpool.GetFitted(length)
+		require.Len(t, first, length)
+		require.LessOrEqual(t, cap(first), length+length/8)
+		bufferpool.PutFitted(first)
+		require.Same(t, &first[0], &bufferpool.GetFitted(cap(first))[0])
+	}
+}

@@ -60,6 +60,9 @@ type Index struct {
 	// has read from it.
 	sections [][]byte
 	isRead   []atomic.Bool
+	chunks   []indexChunk
+	// userCount is set in an index from the cache, whose chunks are not recycled until close.
+	userCount *atomic.Int32
 	// isSelected, unless nil, tells the partitions whose runs the index has. isKept is IndexBuilder.IsKept.
 	isSelected, isKept []bool
 	// unstoredCause is nil if the runs are on disk.
@@ -99,7 +102,7 @@ func (s *Store) GetIndexedLogSize(key Key, partitionCount int) (int64, error) {
 
 func (s *Store) openIndex(key Key, partitionCount int) (index Index, derivation Derivation, err error) {
 	derivation = Derivation{Key: key, PartitionCount: partitionCount}
-	index, isCached := s.recentIndexes.findIndex(key)
+	index, isCached := s.recentIndexes.openIndex(key)
 	if !isCached {
 		if index, err = s.openIndexFile(key, derivation.getHeaderSize()); err != nil {
 			return Index{}, Derivation{}, err
@@ -108,6 +111,13 @@ func (s *Store) openIndex(key Key, partitionCount int) (index Index, derivation 
 	derivation.LogSize = int64(binary.LittleEndian.Uint64(index.header[5:]))
 	derivation.RulesVersion = index.getRulesVersion()
 	return index, derivation, nil
+}
+
+func (x Index) close() {
+	if x.userCount != nil {
+		x.userCount.Add(-1)
+	}
+	x.inputFile.close()
 }
 
 func (s *Store) openIndexFile(key Key, headerSize int) (Index, error) {

@@ -3,7 +3,6 @@ package epochlog
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/summary"
@@ -130,7 +129,13 @@ type indexWorkspace struct {
 // indexChunkSize is the size from which consecutive sections get an allocation of their own.
 const indexChunkSize = 256 << 10
 
-var indexWorkspaces = sync.Pool{New: func() any { return new(indexWorkspace) }}
+var indexWorkspaces bufferpool.Objects[indexWorkspace]
+
+// indexChunk is the memory, from bufferpool.GetFitted, of the sections of consecutive partitions.
+type indexChunk struct {
+	data           []byte
+	firstPartition int
+}
 
 // BuildIndex sorts the runs of b by partition, keeping their order within each, and returns the index in memory. b
 // cannot be used afterwards. It calls yield to share the processor.
@@ -138,18 +143,20 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 	locations := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(b.records))), b.locations, b.definitions)
 	sections := make([][]byte, firstPartitionSection, firstPartitionSection+derivation.PartitionCount)
 	sections[locationSection], sections[serviceSection] = locations, codec.Encode(b.services)
-	work := indexWorkspaces.Get().(*indexWorkspace)
+	index := s.newMemoryIndex(derivation, indexVersion, sections)
+	index.isKept = b.IsKept
+	work := indexWorkspaces.Get()
 	defer indexWorkspaces.Put(work)
 	work.partitionRuns(b.records, derivation.PartitionCount, layout, yield)
 	for partition, locations := range work.partitions {
 		yield()
 		hasOtherLifetime := b.IsKept != nil && partition > 0 && b.IsKept[partition] != b.IsKept[partition-1]
 		if hasOtherLifetime || len(work.writer.Output) >= indexChunkSize {
-			sections = work.flushSections(sections)
+			work.flushSections(&index)
 		}
 		work.writer.BeginSection()
-		for index, location := range locations {
-			ahead := locations[min(index+prefetch.Distance, len(locations)-1)]
+		for position, location := range locations {
+			ahead := locations[min(position+prefetch.Distance, len(locations)-1)]
 			summary.Run(b.records[ahead.ordinal].runs[ahead.start:]).Prefetch()
 			record := &b.records[location.ordinal]
 			run := work.writer.AppendRun(record.runs[location.start:location.end])
@@ -163,19 +170,19 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 	for _, buffer := range b.buffers {
 		bufferpool.Put(buffer)
 	}
-	index := s.newMemoryIndex(derivation, indexVersion, work.flushSections(sections))
-	index.isKept = b.IsKept
+	work.flushSections(&index)
 	return index
 }
 
-// flushSections moves the content of w.writer to the end of sections.
-func (w *indexWorkspace) flushSections(sections [][]byte) [][]byte {
-	chunk, start := slices.Clone(w.writer.Output), 0
+// flushSections moves the content of w.writer to the end of the sections of index.
+func (w *indexWorkspace) flushSections(index *Index) {
+	chunk, start := bufferpool.GetFitted(len(w.writer.Output)), 0
+	copy(chunk, w.writer.Output)
+	index.chunks = append(index.chunks, indexChunk{chunk, len(index.sections) - firstPartitionSection})
 	for _, end := range w.sectionEnds {
-		sections, start = append(sections, chunk[start:end]), end
+		index.sections, start = append(index.sections, chunk[start:end]), end
 	}
 	w.writer, w.sectionEnds = summary.SectionWriter{Output: w.writer.Output[:0]}, w.sectionEnds[:0]
-	return sections
 }
 
 // partitionRuns sets w.partitions.

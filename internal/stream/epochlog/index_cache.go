@@ -3,32 +3,64 @@ package epochlog
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"flowdedup/internal/platform/bufferpool"
 )
 
-// indexCache maps a File to an *Index with the runs, which the file on disk may lack.
-type indexCache struct{ indexes sync.Map }
+// indexCache holds indexes with their runs, which the files on disk may lack.
+type indexCache struct {
+	mutex   sync.Mutex
+	indexes map[File]Index
+}
 
-func (c *indexCache) removeFile(file File) { c.indexes.Delete(file) }
-
-func (c *indexCache) findIndex(key Key) (Index, bool) {
-	cached, _ := c.indexes.Load(File{key, IndexFile})
-	if index, isCached := cached.(*Index); isCached {
-		return *index, true
+func (c *indexCache) addIndex(index Index) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.indexes == nil {
+		c.indexes = map[File]Index{}
 	}
-	return Index{}, false
+	index.userCount = new(atomic.Int32)
+	c.indexes[File{index.key, IndexFile}] = index
+}
+
+// openIndex returns an index that the caller must close, if it is cached.
+func (c *indexCache) openIndex(key Key) (Index, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index, isCached := c.indexes[File{key, IndexFile}]
+	if isCached {
+		index.userCount.Add(1)
+	}
+	return index, isCached
+}
+
+func (c *indexCache) removeFile(file File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := c.indexes[file]
+	for _, chunk := range index.chunks {
+		index.recycleChunk(chunk)
+	}
+	delete(c.indexes, file)
+}
+
+// recycleChunk requires indexCache.mutex. It leaves the chunk of an open index to the garbage collector.
+func (x Index) recycleChunk(chunk indexChunk) {
+	if x.userCount.Load() == 0 {
+		bufferpool.PutFitted(chunk.data)
+	}
 }
 
 // CacheIndex writes index, a result of BuildIndex, without its runs, and serves reads from memory until EvictIndex. It
-// returns the content of the file, also with an error.
+// takes over the memory of index, and returns the content of the file, also with an error.
 func (s *Store) CacheIndex(index Index) (encoded []byte, err error) {
 	if !index.IsVersion3() {
 		index.unstoredCause = errNoStoredRuns
 	}
 	encoded, _ = index.ReadAll() // Reading from memory cannot fail.
 	if err = s.WriteIndex(index.key, encoded); err == nil {
-		s.recentIndexes.indexes.Store(File{index.key, IndexFile}, &index)
+		s.recentIndexes.addIndex(index)
 	}
 	return encoded, err
 }
@@ -44,7 +76,9 @@ func (s *Store) writeWithRuns(index Index) error {
 // writes the index: assembly is behind, and deriving them would slow it further.
 func (s *Store) EvictIndex(key Key) (isWritten bool, err error) {
 	defer s.recentIndexes.removeFile(File{key, IndexFile})
-	if index, isCached := s.recentIndexes.findIndex(key); isCached && index.unstoredCause != nil && !index.isFullyRead() {
+	index, _ := s.recentIndexes.openIndex(key)
+	defer index.close()
+	if index.unstoredCause != nil && !index.isFullyRead() {
 		return true, s.writeWithRuns(index)
 	}
 	return false, nil
@@ -53,20 +87,27 @@ func (s *Store) EvictIndex(key Key) (isWritten bool, err error) {
 // TrimIndex drops the runs of a cached index that IndexBuilder.IsKept excludes, if all runs have been read. It returns
 // the freed bytes.
 func (s *Store) TrimIndex(key Key) (freedSize int) {
-	cached, _ := s.recentIndexes.indexes.Load(File{key, IndexFile})
-	index, isCached := cached.(*Index)
-	if !isCached || index.unstoredCause == nil || !index.isFullyRead() {
+	s.recentIndexes.mutex.Lock()
+	defer s.recentIndexes.mutex.Unlock()
+	index := s.recentIndexes.indexes[File{key, IndexFile}]
+	if index.unstoredCause == nil || index.isKept == nil || !index.isFullyRead() {
 		return 0
 	}
-	trimmed := *index
-	trimmed.sections, trimmed.isSelected = slices.Clone(index.sections), index.isKept
+	trimmed := index
+	trimmed.sections, trimmed.isSelected, trimmed.chunks = slices.Clone(index.sections), index.isKept, nil
 	for partition, isKept := range index.isKept {
 		if !isKept {
 			trimmed.sections[firstPartitionSection+partition] = nil
 		}
 	}
-	// The file may have been replaced or removed meanwhile.
-	s.recentIndexes.indexes.CompareAndSwap(File{key, IndexFile}, index, &trimmed)
+	for _, chunk := range index.chunks {
+		if index.isKept[chunk.firstPartition] {
+			trimmed.chunks = append(trimmed.chunks, chunk)
+		} else {
+			index.recycleChunk(chunk)
+		}
+	}
+	s.recentIndexes.indexes[File{key, IndexFile}] = trimmed
 	return index.GetMemorySize() - trimmed.GetMemorySize()
 }
 
