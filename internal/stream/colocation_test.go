@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,12 +15,13 @@ import (
 const addedZone = "added"
 
 // addZone starts nodeCount nodes in addedZone, and waits until the writers use them.
-func (c *testCluster) addZone(nodeCount int) (nodes []*testNode) {
+func (c *testCluster) addZone(nodeCount int) []*testNode { return c.addNodes(addedZone, nodeCount) }
+
+// addNodes is addZone for any zone.
+func (c *testCluster) addNodes(zone string, nodeCount int) (nodes []*testNode) {
 	for index := range nodeCount {
-		name := fmt.Sprint("added", index)
-		node := &testNode{
-			Machine: c.world.GetMachine(name), process: model.Process{Node: model.NodeID(name)}, zone: addedZone,
-		}
+		name := fmt.Sprint(zone, index)
+		node := &testNode{Machine: c.world.GetMachine(name), process: model.Process{Node: model.NodeID(name)}, zone: zone}
 		c.startNode(node)
 		c.t.Cleanup(func() { node.stop() })
 		nodes = append(nodes, node)
@@ -111,4 +113,32 @@ func TestRestartedFollowersInAnotherZoneAreUsedDespiteTheirFailure(t *testing.T)
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func TestWriterCommitsThroughTheLossOfAZoneAfterAFollowerHasRestarted(t *testing.T) {
+	for restartedRank := range 2 {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			nodes := slices.Concat(c.addNodes("x", 3), c.addNodes("y", 3))
+			followers := c.metadata.GetState().ListFollowers("a")
+			restarted := nodes[slices.IndexFunc(nodes, func(n *testNode) bool {
+				return n.process == followers[restartedRank].Process
+			})]
+			crashNodes(restarted)
+			time.Sleep(3 * time.Second)
+			c.startNode(restarted)
+			time.Sleep(3 * time.Second)
+
+			for _, node := range nodes {
+				if node.zone != restarted.zone {
+					c.world.Partition(c.writer.Machine, node.Machine)
+				}
+			}
+			for range 100 {
+				startTime := time.Now()
+				require.NoError(t, c.appendRequest())
+				require.Less(t, time.Since(startTime), time.Second, "the follower of rank %d has restarted", restartedRank)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
 }

@@ -13,16 +13,13 @@ const fallbackCandidateCount = 4
 // addFallbackFollowers appends other members to candidates if too few of those work. A partial partition can separate
 // the writer from all of them while none is marked down.
 func (o *outputSet) addFallbackFollowers(current *state.State, candidates []*state.Member) []*state.Member {
-	hasFailed := func(member *state.Member) bool {
-		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
-	}
-	if len(slices.DeleteFunc(slices.Clone(candidates), hasFailed)) >= outputCount {
+	if len(slices.DeleteFunc(slices.Clone(candidates), o.hasFailed)) >= outputCount {
 		return candidates
 	}
 	all := current.ListAllFollowers(o.service.config.Process.Node)
 	machineFailures, zoneFailures := map[string]int{}, map[string]int{}
 	for _, member := range all {
-		if hasFailed(member) {
+		if o.hasFailed(member) {
 			machineFailures[member.Machine]++
 			zoneFailures[member.Zone]++
 		}
@@ -37,6 +34,6 @@ func (o *outputSet) addFallbackFollowers(current *state.State, candidates []*sta
 	others := slices.DeleteFunc(slices.Clone(all), func(m *state.Member) bool { return slices.Contains(candidates, m) })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	slices.SortStableFunc(others, func(a, b *state.Member) int { return getCost(a) - getCost(b) })
-	others = o.preferSeparatedFollowers(current, others, func(member *state.Member) bool { return !hasFailed(member) })
+	others = o.preferSeparatedFollowers(current, others, func(member *state.Member) bool { return !o.hasFailed(member) })
 	return slices.Concat(candidates, others[:min(fallbackCandidateCount, len(others))])
 }

@@ -169,16 +169,22 @@ func (o *outputSet) stopUnusedStreams(state *state.State) {
 }
 
 // rankFollowers returns the placement's candidates, with the ones that failed recently last, unless the first
-// would then be colocated.
+// would then be colocated. The second is outside the failure domains of the first, if one of the others is.
 func (o *outputSet) rankFollowers(current *state.State) []*state.Member {
-	candidates := o.candidates.listFollowers(current, o.service.config.Process.Node)
-	ranked := moveToEnd(candidates, func(member *state.Member) bool {
-		return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
-	})
+	node := o.service.config.Process.Node
+	candidates := o.candidates.listFollowers(current, node)
+	ranked := moveToEnd(candidates, o.hasFailed)
+	if self, end := current.Members[node], slices.IndexFunc(ranked, o.hasFailed); self != nil && end >= 0 {
+		self.SeparateStandby(ranked[:end])
+	}
 	if len(ranked) > 0 && o.isColocated(current, ranked[0]) {
 		return o.preferSeparatedFollowers(current, ranked, func(*state.Member) bool { return true })
 	}
 	return ranked
+}
+
+func (o *outputSet) hasFailed(member *state.Member) bool {
+	return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
 }
 
 // updateStreams removes the stopped streams, adds added, and sorts by the followers' rank.

@@ -92,20 +92,41 @@ func (s *State) ListAllFollowers(writer model.NodeID) []*Member {
 	slices.SortStableFunc(sameZone, compareDiskSpace)
 	followers := slices.Concat(otherZone, sameZone)
 	if len(followers) > 2 {
-		standby := ring.chooseStandby(self, followers)
-		followers = slices.Insert(slices.DeleteFunc(followers, func(m *Member) bool { return m == standby }), 1, standby)
+		moveToFront(followers[1:], ring.chooseStandby(self, followers))
+	}
+	// Each failure domain that has one of the first two gets a replacement for it.
+	for index := 1; index < followerCandidateCount-1; index++ {
+		self.SeparateStandby(followers[min(index, len(followers)):])
 	}
 	return followers
 }
 
-// chooseStandby returns the follower of writer's second stream. In a third zone or on a third machine, it survives the
-// outage of followers[0].
-func (r memberRing) chooseStandby(writer *Member, followers []*Member) *Member {
-	getCost := func(m *Member) int { return 2*GetOverlapCost(m, writer) + GetOverlapCost(m, followers[0]) }
+// SeparateStandby moves the first of the best standbys for the writer m and followers[0] to index 1.
+func (m *Member) SeparateStandby(followers []*Member) {
+	if len(followers) > 2 {
+		moveToFront(followers[1:], m.listBestStandbys(followers)[0])
+	}
+}
+
+// listBestStandbys returns those of followers[1:] that share the fewest failure domains with the writer m and with
+// followers[0]. In a third zone or on a third machine, a standby survives the outage of followers[0].
+func (m *Member) listBestStandbys(followers []*Member) []*Member {
+	getCost := func(other *Member) int { return 2*GetOverlapCost(other, m) + GetOverlapCost(other, followers[0]) }
 	lowest := getCost(slices.MinFunc(followers[1:], func(a, b *Member) int { return getCost(a) - getCost(b) }))
-	best := slices.DeleteFunc(slices.Clone(followers[1:]), func(m *Member) bool { return getCost(m) > lowest })
+	return slices.DeleteFunc(slices.Clone(followers[1:]), func(other *Member) bool { return getCost(other) > lowest })
+}
+
+func moveToFront(members []*Member, first *Member) {
+	copy(members[1:], members[:slices.Index(members, first)])
+	members[0] = first
+}
+
+// chooseStandby returns the follower of writer's second stream.
+func (r memberRing) chooseStandby(writer *Member, followers []*Member) *Member {
+	best := writer.listBestStandbys(followers)
 	// Within one zone, the order of followers already spreads the writers.
-	if preferred, isThirdZone := r.findNext(r.findNext(writer)), lowest == 0; isThirdZone {
+	preferred := r.findNext(r.findNext(writer))
+	if GetOverlapCost(best[0], writer, followers[0]) == 0 {
 		return r.rotateMembers(best, preferred, writer)[0]
 	} else if slices.Contains(best, preferred) && !preferred.IsDiskFilling {
 		return preferred
