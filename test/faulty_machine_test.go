@@ -16,7 +16,6 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
-	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -178,17 +177,13 @@ func runWithSlowZoneLink(t *testing.T, layout string, test func(*testing.T, *sim
 
 func TestSlowLinkBetweenTwoZonesTakesNoNodeDown(t *testing.T) {
 	t.Parallel()
-	var failure error
 	runWithSlowZoneLink(t, "012000111", func(t *testing.T, c *simcluster.Cluster) {
-		for start := time.Now(); failure == nil && time.Since(start) < time.Minute; time.Sleep(250 * time.Millisecond) {
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(250 * time.Millisecond) {
 			for _, node := range getSimulatedStatus(t, c, 2).Nodes {
-				if node.State != api.NodeUp {
-					failure = fmt.Errorf("node %s is %s after %s", node.ID, node.State, time.Since(start))
-				}
+				require.Equal(t, api.NodeUp, node.State, "node %s after %s", node.ID, time.Since(start))
 			}
 		}
 	})
-	knownissues.ExpectFailure(t, failure)
 }
 
 func TestSlowLinkBetweenTwoZonesGetsDetours(t *testing.T) {

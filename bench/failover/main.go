@@ -21,6 +21,7 @@ import (
 
 	"flowdedup/internal/node/localcluster"
 	"flowdedup/internal/platform/credential"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/agentfleet"
 	"flowdedup/internal/testkit/loadgen"
 	"flowdedup/internal/testkit/verify"
@@ -39,6 +40,8 @@ type options struct {
 	BasePort int     `default:"14400" help:"First of the 4 ports per node."`
 	NodeCPUs string  `name:"node-cpus" required:"" help:"CPU list that all nodes share."`
 	CPULimit float64 `name:"cpu-limit" default:"0.2" help:"Share of a core that each node may use."`
+
+	Bucket time.Duration `default:"30s" help:"The cluster's bucket length."`
 
 	Fault        string        `default:"none" enum:"none,kill,pause,slow,restart,command" help:"The fault: ${enum}."`
 	Targets      []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
@@ -102,6 +105,7 @@ func (o *options) runBenchmark(ctx context.Context) error {
 			endLoad()
 		}
 	}
+	go printStatusChanges(loadContext, api.NewClient(cluster.Nodes[o.Nodes-1].API))
 	err = o.runLoad(ctx, checks)
 	table.printTotals()
 	if table.rowCount >= int(o.FaultStart.Seconds()) {
@@ -139,7 +143,8 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 	return localcluster.Start(ctx, localcluster.Config{
 		Executable: o.Binary, DataDirectory: directory, NodeCount: o.Nodes, BasePort: o.BasePort, Launchers: launchers,
 		ServeFlags: []string{
-			fmt.Sprint("--window=", o.Load.Window), fmt.Sprint("--lookback=", o.Load.Lookback), "--bucket=30s", "--pprof",
+			fmt.Sprint("--window=", o.Load.Window), fmt.Sprint("--lookback=", o.Load.Lookback),
+			fmt.Sprint("--bucket=", o.Bucket), "--pprof",
 		},
 	})
 }

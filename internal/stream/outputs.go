@@ -183,8 +183,10 @@ func (o *outputSet) rankFollowers(current *state.State) []*state.Member {
 	return ranked
 }
 
+// hasFailed also keeps a member with a detour from getting a new stream, because appends take the direct route.
 func (o *outputSet) hasFailed(member *state.Member) bool {
-	return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty)
+	return o.failedFollowers.hasFailedWithin(member.Process.Node, failurePenalty) ||
+		o.service.config.Transport.HasDetour(member.Address) && !o.isFollower(member)
 }
 
 // updateStreams removes the stopped streams, adds added, and sorts by the followers' rank.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -32,17 +33,51 @@ func (o *reachabilityObserver) checkUnreachable(isReported bool, lastSeenAt time
 	return isReported && o.unreachableDuration == UnreachableTimeout
 }
 
-// countUnreachableReports returns for each member the number of live peers that cannot reach it.
-func (c *Controller) countUnreachableReports(state *state.State) map[model.NodeID]int {
-	counts := map[model.NodeID]int{}
+// countUnreachableReports returns for each member the number of live peers that cannot reach it. It omits a report
+// across a link between zones that other pairs of members avoid too, because a detour then cures the fault.
+func (c *Controller) countUnreachableReports(current *state.State) map[model.NodeID]int {
+	counts, detours := map[model.NodeID]int{}, c.groupDetoursByLink(current)
 	for id, node := range c.nodes {
 		for _, peer := range node.unreachablePeers {
-			if state.IsLive(id) {
+			reporter, reported := current.Members[id], current.Members[peer]
+			if !reporter.IsLive() || reported == nil {
+				continue
+			}
+			isUnrelated := func(ends memberPair) bool { return ends[0] != reported && ends[1] != reported }
+			if !slices.ContainsFunc(detours[memberPair{reporter, reported}.getZoneLink()], isUnrelated) {
 				counts[peer]++
 			}
 		}
 	}
 	return counts
+}
+
+type memberPair [2]*state.Member
+
+// zoneLink is two zones, in ascending order.
+type zoneLink [2]string
+
+func (p memberPair) getZoneLink() zoneLink {
+	return zoneLink{min(p[0].Zone, p[1].Zone), max(p[0].Zone, p[1].Zone)}
+}
+
+// groupDetoursByLink returns the ends of the detours between live members of different zones.
+func (c *Controller) groupDetoursByLink(current *state.State) map[zoneLink][]memberPair {
+	callers := map[string][]*state.Member{}
+	for id, node := range c.nodes {
+		for _, address := range node.detours {
+			callers[address] = append(callers[address], current.Members[id])
+		}
+	}
+	detours := map[zoneLink][]memberPair{}
+	for _, peer := range current.Members {
+		for _, caller := range callers[peer.Address] {
+			if ends := (memberPair{caller, peer}); caller.IsLive() && peer.IsLive() && caller.Zone != peer.Zone {
+				detours[ends.getZoneLink()] = append(detours[ends.getZoneLink()], ends)
+			}
+		}
+	}
+	return detours
 }
 
 // listCutOffNodes returns the value of ClusterStatus.CutOffNodes.

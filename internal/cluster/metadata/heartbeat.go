@@ -30,6 +30,7 @@ func (s *Service) followLeader(ctx context.Context) error {
 			return err
 		}
 		if response == nil {
+			s.probeLeaderRoute(ctx, s.GetState())
 			continue
 		}
 		if err := s.receiveDeltas(s.fetchDeltas(ctx, response)); err != nil {

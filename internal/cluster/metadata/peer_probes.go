@@ -46,7 +46,6 @@ func (s *Service) probePeers(ctx context.Context) {
 	for delay := probeInterval; s.sleepAndMeasureDelay(ctx, delay) == nil; {
 		earlier := current
 		current = s.GetState()
-		s.probeLeaderRoute(ctx, current)
 		targets := s.listProbeTargets(earlier, current, failed, time.Since(liveFailureAt) < 2*control.UnreachableTimeout)
 		reached := transport.CallEach(ctx, targets, time.Minute,
 			func(ctx context.Context, node model.NodeID) (*model.NodeID, error) {
@@ -78,11 +77,11 @@ func (s *Service) probePeers(ctx context.Context) {
 	}
 }
 
-// probeLeaderRoute looks for a detour if the leader answers some calls but no heartbeats. The node probes nobody else
-// in that case. A former leader that redirects them needs no detour, and probes would slow down its election.
+// probeLeaderRoute follows a failed heartbeat. If the leader answers some calls, the next heartbeat takes a detour.
+// A former leader that redirects heartbeats needs no detour, and probes would slow down its election.
 func (s *Service) probeLeaderRoute(ctx context.Context, state *state.State) {
 	leader := state.MetadataGroup.Leader
-	if s.hasLeaderContact() || leader == s.config.Self.Process.Node || !state.IsLive(leader) ||
+	if leader == s.config.Self.Process.Node || !state.IsLive(leader) ||
 		rand.N(len(state.Members)) >= leaderProbesPerRound {
 		return
 	}

@@ -10,44 +10,53 @@ import (
 
 const routeCheckJitterPerNode = 2 * time.Millisecond
 
-// ListIntermediaries implements transport.Topology with the live nodes of the metadata group, the leader last. They
-// are sufficient with one failed machine: if it reaches none of them, it is marked down and its work moves.
+// ListIntermediaries implements transport.Topology with the live nodes of the metadata group. They are sufficient with
+// one failed machine: if it reaches none of them, it is marked down and its work moves. Those that share the fewest
+// failure domains with both ends are first, because the others may use the same faulty link. Among equals, the leader
+// is last.
 func (s *Service) ListIntermediaries(address string) []string {
 	current := s.Bootstrap.GetLastKnownState()
-	members := current.LookUpMembers(current.MetadataGroup.ListNodes())
-	// A node that cannot reach the leader does not learn that a node of the metadata group is up again.
-	if !slices.Contains(state.ListAddresses(members), address) && !s.isLiveAddress(current, address) {
+	peer := s.findReachableMember(current, address)
+	if peer == nil {
 		return nil
 	}
-	var followers, leader []string
-	for _, member := range members {
+	var followers, leader []*state.Member
+	for _, member := range current.LookUpMembers(current.MetadataGroup.ListNodes()) {
 		if member.Process.Node == current.MetadataGroup.Leader {
-			leader = append(leader, member.Address)
+			leader = append(leader, member)
 		} else if member.IsLive() {
-			followers = append(followers, member.Address)
+			followers = append(followers, member)
 		}
 	}
-	return append(followers, leader...)
+	members := append(followers, leader...)
+	slices.SortStableFunc(members, func(a, b *state.Member) int {
+		return state.GetOverlapCost(a, &s.config.Self, peer) - state.GetOverlapCost(b, &s.config.Self, peer)
+	})
+	return state.ListAddresses(members)
 }
 
-// addressSet holds the addresses of the live members of state, and of those that a detour would make live.
-type addressSet struct {
-	state  *state.State
-	isLive map[string]bool
+// addressIndex holds the live members of state, those that a detour would make live, and the nodes of the metadata
+// group. A node that cannot reach the leader does not learn that one of the latter is up again.
+type addressIndex struct {
+	state   *state.State
+	members map[string]*state.Member
 }
 
-// isLiveAddress caches its set, because a node of the metadata group checks every call that it forwards.
-func (s *Service) isLiveAddress(current *state.State, address string) bool {
-	set := s.liveAddresses.Load()
-	if set == nil || set.state != current {
-		set = &addressSet{current, make(map[string]bool, len(current.Members))}
+// findReachableMember returns nil for an address outside addressIndex. It caches that, because a node of the metadata
+// group checks every call that it forwards.
+func (s *Service) findReachableMember(current *state.State, address string) *state.Member {
+	index := s.addressIndex.Load()
+	if index == nil || index.state != current {
+		index = &addressIndex{current, make(map[string]*state.Member, len(current.Members))}
+		metadataNodes := current.MetadataGroup.ListNodes()
 		for id, member := range current.Members {
-			isLive := member.IsLive() || current.GetEvictionFault(id) == state.FaultUnreachable
-			set.isLive[member.Address] = set.isLive[member.Address] || isLive
+			if member.IsLive() || current.GetEvictionFault(id) == state.FaultUnreachable || slices.Contains(metadataNodes, id) {
+				index.members[member.Address] = member
+			}
 		}
-		s.liveAddresses.Store(set)
+		s.addressIndex.Store(index)
 	}
-	return set.isLive[address]
+	return index.members[address]
 }
 
 // DrawRouteCheckDelay implements transport.Topology.

@@ -80,6 +80,9 @@ func (t *Transport) ListDetours() []string {
 	return slices.Compact(addresses)
 }
 
+// HasDetour reports whether address is in ListDetours.
+func (t *Transport) HasDetour(address string) bool { return t.findDetour(address) != "" }
+
 // ListSilentPeers returns the addresses of the peers that have no detour, and give no direct response or complete no
 // dial. A route that drops large packets fails every TLS handshake, while its old connections still answer pings.
 func (t *Transport) ListSilentPeers() []string {
@@ -88,7 +91,7 @@ func (t *Transport) ListSilentPeers() []string {
 		addresses = append(addresses, key.(string))
 	}
 	slices.Sort(addresses)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return t.findDetour(address) != "" })
+	return slices.DeleteFunc(slices.Compact(addresses), t.HasDetour)
 }
 
 func listRouteChecks(checks *sync.Map, hasDetour bool) (addresses []string) {
@@ -186,8 +189,8 @@ func (t *Transport) checkRoute(address string) {
 		endTurn()
 	}
 	// A slow route answers a ping as soon as a detour has taken its load, so calls would alternate between the two.
-	if check.intermediary.Load() != nil {
-		t.ProbeRoute(t.lifetime, Peer{Address: address})
+	if intermediary := check.intermediary.Load(); intermediary != nil {
+		t.maintainProbedDetour(t.lifetime, Peer{Address: address}, ProbeLimits{TransferSize: DefaultProbeSize}, intermediary)
 	}
 }
 

@@ -15,16 +15,26 @@ type intermediaryKey struct{}
 // AvoidSlowRoute maintains a detour to peer for as long as its probes meet limits only through an intermediary. It
 // returns at once if the route is being checked already.
 func (t *Transport) AvoidSlowRoute(ctx context.Context, peer Peer, limits ProbeLimits) {
+	t.maintainProbedDetour(ctx, peer, limits, nil)
+}
+
+// maintainProbedDetour is AvoidSlowRoute. Calls go through initial, unless it is nil, until the first probes have ended.
+func (t *Transport) maintainProbedDetour(ctx context.Context, peer Peer, limits ProbeLimits, initial *string) {
 	if t.topology.Load() == nil {
 		return
 	}
 	check := new(routeCheck)
-	if _, isRunning := t.slowRoutes.LoadOrStore(peer.Address, check); isRunning {
+	check.intermediary.Store(initial)
+	if running, isRunning := t.slowRoutes.LoadOrStore(peer.Address, check); isRunning {
+		running.(*routeCheck).intermediary.CompareAndSwap(nil, initial)
 		return
 	}
 	defer t.slowRoutes.Delete(peer.Address)
 	passesProbe := func(intermediary string) bool {
 		return t.ProbePeer(context.WithValue(ctx, intermediaryKey{}, intermediary), peer, limits) == nil
+	}
+	if initial != nil && passesProbe("") {
+		return
 	}
 	for intermediary := ""; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
 		candidates := t.listIntermediaries(peer.Address)
@@ -38,11 +48,14 @@ func (t *Transport) AvoidSlowRoute(ctx context.Context, peer Peer, limits ProbeL
 	}
 }
 
-// ProbeRoute runs AvoidSlowRoute if peer fails one probe of DefaultProbeSize.
+// ProbeRoute calls peer through the preferred intermediary at once, and ends that detour when the direct route passes a
+// probe of DefaultProbeSize, or no detour does.
 func (t *Transport) ProbeRoute(ctx context.Context, peer Peer) {
-	limits := ProbeLimits{TransferSize: DefaultProbeSize}
-	if ctx.Err() == nil && t.ProbePeer(ctx, peer, limits) != nil {
-		t.AvoidSlowRoute(ctx, peer, limits)
+	if t.topology.Load() == nil {
+		return
+	}
+	if candidates := t.listIntermediaries(peer.Address); len(candidates) > 0 {
+		t.maintainProbedDetour(ctx, peer, ProbeLimits{TransferSize: DefaultProbeSize}, &candidates[0])
 	}
 }
 
