@@ -146,6 +146,7 @@ type cachedIndex struct {
 // deriving them costs several times the rest of it.
 func (s *Service) evictIndexes() {
 	current := s.config.Catalog.GetState()
+	s.evictPartialIndexes(current)
 	neededFrom := current.Settings.GetEpoch(current.CheckpointTime)
 	if slices.ContainsFunc(current.Partitions, func(p state.Assignment) bool { return current.IsLive(p.Successor) }) {
 		neededFrom = current.Settings.GetEpoch(current.CheckpointTime.Add(-state.MaxSuccessorLag))

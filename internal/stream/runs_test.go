@@ -165,6 +165,12 @@ func TestTakeoverDerivesOnlyTheRunsOfMovingPartitions(t *testing.T) {
 		require.Equal(t, expected[1], readRuns(1))
 		require.Zero(t, c.follower.countIndexVersions(t)[4])
 
+		// A new owner that is a minute behind the others needs no log.
+		time.Sleep(time.Minute)
+		c.follower.damageFiles(t, ".log", 40)
+		require.Equal(t, expected[1], readRuns(1))
+		c.follower.damageFiles(t, ".log", 40)
+
 		movePartitions(3)
 		require.Equal(t, expected[2], readRuns(2))
 		require.Zero(t, c.follower.countIndexVersions(t)[5])

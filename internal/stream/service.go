@@ -106,7 +106,7 @@ type Service struct {
 	cachedIndexes []cachedIndex
 	cachedSize    int64
 	cacheBudget   atomic.Int64
-	// partialIndexes maps an epochlog.Derivation to a result of getPartialIndex. partialSize is their total size.
+	// partialIndexes maps an epochlog.Derivation to a partialIndex. partialSize is their total size.
 	partialIndexes sync.Map
 	partialSize    atomic.Int64
 	damage         damageSet

@@ -183,6 +183,36 @@ func TestReplayCountsAsProgressWhileOtherPartitionsWait(t *testing.T) {
 	require.Equal(t, 64, CountLoads(loop.state)["node1"].PartitionCount)
 }
 
+func TestReplayIsStalledOnlyIfThatOfAnotherNodeIsAhead(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, statetest.NewZonedState(t, 12, 12, 3))
+	loop.runSteps(40)
+	replayStart := statetest.BuildCurrentStatus(loop.state, "node1").Partitions[0]
+	replayStart.Epoch -= 30
+	lostZone := loop.state.Members["node0"].Zone
+	// listSuspended runs stepCount steps in which the replays of the nodes that satisfy isStalled do not advance.
+	listSuspended := func(stepCount int, isStalled func(model.NodeID) bool) (suspended []model.NodeID) {
+		loop.editHeartbeat = func(request *Heartbeat) bool {
+			for index, progress := range request.Status.Partitions {
+				if loop.state.IsMoving(progress.Partition) && isStalled(request.Process.Node) {
+					replayStart.Partition = progress.Partition
+					request.Status.Partitions[index] = replayStart
+				}
+			}
+			return loop.state.Members[request.Process.Node].Zone != lostZone
+		}
+		loop.runSteps(stepCount)
+		for id, member := range loop.state.Members {
+			if member.IsLive() && loop.controller.isSuspended(member, loop.now) {
+				suspended = append(suspended, id)
+			}
+		}
+		return suspended
+	}
+	require.Empty(t, listSuspended(40, func(model.NodeID) bool { return true }))
+	require.Equal(t, []model.NodeID{"node1"}, listSuspended(15, func(id model.NodeID) bool { return id == "node1" }))
+}
+
 func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, statetest.NewState(t, 100))

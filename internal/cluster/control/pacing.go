@@ -66,30 +66,47 @@ func (p *pacer) addSample(current *state.State, nodes map[model.NodeID]*observed
 
 // getMaxSpanRate returns the limit for each node, or 0 for none.
 func (p *pacer) getMaxSpanRate(current *state.State) float64 {
-	latest := p.history[len(p.history)-1]
 	if !current.IsBehind() {
 		return 0
-	} else if current.CompleteCursor.Add(-finishInterval) < p.history[0].time {
-		return current.MaxSpanRate // A new leader has not seen enough spans finish.
 	}
-	finishRate := 0.0
-	for _, sample := range p.history {
-		if current.Time.Sub(sample.time) <= state.MaxExcessLag {
-			earlier := p.findSample(sample.time.Add(-finishInterval))
-			finishRate = max(finishRate, (sample.finished-earlier.finished)/finishInterval.Seconds())
-		}
-	}
-	// A pipeline that has finished this little has had no spans before, or is stalled. Neither shows its capacity.
-	const maxOwedMultiple = 8
-	owed := latest.accepted - latest.finished
-	if owed > maxOwedMultiple*(latest.finished-p.findSample(current.Time.Add(-state.MaxExcessLag)).finished) {
+	finishRate, owed := p.estimateBacklog(current)
+	if finishRate == 0 {
 		return current.MaxSpanRate
 	}
 	targetAge := current.Settings.Window + state.GetNormalLag(current) + current.GetTargetLag()
 	clusterRate := 2*finishRate - owed/targetAge.Seconds()
-	earlier := p.findSample(current.Time.Add(-finishInterval))
+	latest, earlier := p.history[len(p.history)-1], p.findSample(current.Time.Add(-finishInterval))
 	busiestShare := max((latest.busiest-earlier.busiest)/max(latest.accepted-earlier.accepted, 1),
 		1/float64(len(current.Members)))
 	minRate := min(minSpanRate, minClusterSpanRate/float64(len(current.Members)))
 	return max(max(clusterRate, finishRate/2)*busiestShare, minRate)
+}
+
+// estimateBacklog returns the spans that the pipeline finishes in a second, or 0 without any evidence, and those that
+// it owes. A pipeline that has finished little under this leader has had no spans before, or is stalled. Neither shows
+// its capacity, so it is taken to have kept up with the accepted spans until its cursor stopped.
+func (p *pacer) estimateBacklog(current *state.State) (finishRate, owed float64) {
+	const maxOwedMultiple = 8
+	latest, start := p.history[len(p.history)-1], p.history[0].time
+	owed = latest.accepted - latest.finished
+	recentlyFinished := latest.finished - p.findSample(current.Time.Add(-state.MaxExcessLag)).finished
+	switch {
+	case current.CompleteCursor.Add(-finishInterval) >= start && owed <= maxOwedMultiple*recentlyFinished:
+		return p.getHighestRate(current, func(sample pacingSample) float64 { return sample.finished }), owed
+	case current.Time.Add(-finishInterval) <= start:
+		return 0, 0
+	}
+	acceptRate := p.getHighestRate(current, func(sample pacingSample) float64 { return sample.accepted })
+	return acceptRate, acceptRate * current.Time.Sub(current.CompleteCursor).Seconds()
+}
+
+// getHighestRate returns the highest mean increase of getCount over finishInterval, within MaxExcessLag.
+func (p *pacer) getHighestRate(current *state.State, getCount func(pacingSample) float64) (rate float64) {
+	for _, sample := range p.history {
+		if current.Time.Sub(sample.time) <= state.MaxExcessLag {
+			earlier := p.findSample(sample.time.Add(-finishInterval))
+			rate = max(rate, (getCount(sample)-getCount(earlier))/finishInterval.Seconds())
+		}
+	}
+	return rate
 }

@@ -73,23 +73,46 @@ func (c *Controller) suspendStalledNodes(current *state.State, now time.Duration
 	}
 }
 
-func (c *Controller) suspendStalledAssemblers(current *state.State, now time.Duration) {
-	// A node's position is that of its slowest partition.
-	slowest := map[model.NodeID]state.PartitionProgress{}
-	var newest model.Time
+// assemblerPosition is the progress of a node's slowest partition, and that of the partition to compare it with.
+type assemblerPosition struct {
+	state.PartitionProgress
+	newest model.Time
+}
+
+// listAssemblerPositions compares a moving partition only with other moving ones, if several nodes own those. The
+// replay of a takeover needs summaries that the holders must first derive, whereas the other partitions have read them.
+func (c *Controller) listAssemblerPositions(current *state.State) map[model.NodeID]assemblerPosition {
+	positions, movingOwners := map[model.NodeID]assemblerPosition{}, map[model.NodeID]bool{}
+	var newest, newestMoving model.Time
 	for index, assignment := range current.Partitions {
 		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
-		newest = max(newest, progress.Reported)
-		known, isKnown := slowest[assignment.Owner]
-		if !isKnown || cmp.Or(cmp.Compare(progress.Reported, known.Reported), cmp.Compare(progress.Epoch, known.Epoch)) < 0 {
-			slowest[assignment.Owner] = progress
+		progress.Partition, newest = model.Partition(index), max(newest, progress.Reported)
+		if current.IsMoving(progress.Partition) {
+			movingOwners[assignment.Owner], newestMoving = true, max(newestMoving, progress.Reported)
+		}
+		known, isKnown := positions[assignment.Owner]
+		order := cmp.Or(cmp.Compare(progress.Reported, known.Reported), cmp.Compare(progress.Epoch, known.Epoch))
+		if !isKnown || order < 0 || order == 0 && current.IsMoving(known.Partition) {
+			positions[assignment.Owner] = assemblerPosition{PartitionProgress: progress}
 		}
 	}
+	for id, position := range positions {
+		position.newest = newest
+		if current.IsMoving(position.Partition) && len(movingOwners) > 1 {
+			position.newest = newestMoving
+		}
+		positions[id] = position
+	}
+	return positions
+}
+
+func (c *Controller) suspendStalledAssemblers(current *state.State, now time.Duration) {
+	positions := c.listAssemblerPositions(current)
 	// Reports wait for disk space on whichever node they come from.
 	mayLackSpace := slices.ContainsFunc(current.Shards, c.isStoreFull)
 	for id, node := range c.nodes {
-		progress, isOwner := slowest[id]
-		isBehind := isOwner && progress.Reported < newest && !mayLackSpace
+		progress, isOwner := positions[id]
+		isBehind := isOwner && progress.Reported < progress.newest && !mayLackSpace
 		position := int64(progress.Epoch) + int64(progress.Reported)
 		if progress.Epoch+2*current.GetFrontierStep() >= current.Frontier {
 			// The node has read its input, so only delivered reports count as progress.
