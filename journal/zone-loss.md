@@ -52,10 +52,41 @@ With TLS, 33 nodes to a core were too many before the fault: handshakes timed ou
 
 The seals of such a cluster reach its members through [referrals](metadata-referrals.md).
 
+## Default settings
+
+Six nodes with a CPU limit each took 125,000 spans/s through 120 agents, with the default window, bucket and lookback. The fault came after 370 s, when the logs had their full size. Both runs were verified.
+A node this small has high fixed costs, so the survivors need less than 1.5 times their earlier CPU time.
+
+| Fault; mean use of the limit before it | Slowest request | Failed requests | Highest lag | Every copy restored after | Violations |
+|---|---|---|---|---|---|
+| Kill; 75%, before the changes below | 1.4 s | 0 | 22 s | 181 s | 0 |
+
+## 48 machines
+
+On `8d25dc2b`, a zone was cut off at 20 million spans/s, with a backlog of storing. The machines were 40% idle before, and the survivors 10 to 20% afterwards: a node took 1.8 cores, and the network's tunnels and the host most of the rest.
+No node read any summaries for 30 s, and all spans were refused after 81 s.
+
+| Cause | Change |
+|---|---|
+| A replay needs about 45 epochs of each lost writer, which its follower derives from the log in about 0.25 s of CPU time each. It did so on one goroutine, beside all other background work, so the slowest holder needed 30 s for the first eight. | A holder derives the following epochs at once, on half of its cores. |
+| A derived index was kept for 15 s, which is less than such a step. Holders derived each epoch about three times. | It is kept until every partition has reported past it. |
+| The nodes' own partitions were ahead of the replays, which counted as evidence that the summaries were available. Four healthy nodes were suspended, and their partitions needed a second replay and whole indexes. | A replay is compared only with other replays. |
+
+The changes were not timed alone. The node whose host withheld 55% of its CPU time kept its work because it was no outlier: all 16 shards had the same backlog, to within 15 s, as they waited for the same holders. It lost half of its share once the others had caught up.
+
+## Pacing and refusal
+
+The same cluster went from 20 million spans/s to none without pacing, because it had finished too little to show a rate. The rate of accepted spans now stands in for it. A stall under a new leader or in a new cluster is thus paced like any other:
+not below the offered load up to a lag of 30 s, and down to 57% of it at 60 s. That frees CPU time and lessens what is owed. It cannot prevent the refusal if the backlog is of flows and not of spans.
+
+Three expected failures demanded what an earlier release had documented, and now test the defined behaviour:
+
+| Demand | Why it is wrong |
+|---|---|
+| 10,000 spans/s for each of 1,000 nodes | That is above the capacity in its own test, and so misses the deadline. |
+| No refusal at a lag of 50 s with a window of a minute | The window and that lag leave no time before the deadline. |
+| No refusal below assembly's whole budget | The survivors of one failure would then exceed it. |
+
 ## Not changed
 
-| Known issue | Reason |
-|---|---|
-| Busy failover | Direct clients resend 10 s of requests at once, which has a [floor](checkpoints.md#the-floor) above its target. |
-| Pacing | A minimum of 10,000 spans/s for each of 1,000 nodes contradicts `TestOverloadOfAThousandNodesIsPaced`. A pipeline that has decided nothing shows no rate to pace at. |
-| Early refusals | The deadline needs the earlier refusal with a long window, and a takeover needs the reserve. |
+"Busy failover" remains. Direct clients resend 10 s of requests at once, which has a [floor](checkpoints.md#the-floor) above its target.

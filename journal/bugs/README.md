@@ -233,3 +233,5 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [archive-late-hint.md](archive-late-hint.md) | A wrong hint hid late spans |
 | [http-framing.md](http-framing.md) | Ambiguous framing on the OTLP/HTTP port |
 | [kept-groups-delay-flows.md](kept-groups-delay-flows.md) | Kept groups delayed the groups of flows |
+| [followers-in-one-zone.md](followers-in-one-zone.md) | A writer had both followers in one zone |
+| [late-seal-on-saturated-cores.md](late-seal-on-saturated-cores.md) | A bucket was sealed after 134 s on saturated cores |

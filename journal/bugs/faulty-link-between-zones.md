@@ -25,5 +25,18 @@ The history passes with six and nine nodes. Another tester's script without TLS,
 **Cost.** One probe of 32 KiB after each detour, and up to five more probes a round during a fault. The metadata nodes of the third zone carry
 all calls between the other two, and the probes of each pair. That was tried with at most nine nodes.
 
-**Open.** A node can be marked down or evicted before all of its detours exist, and returns afterwards (`TestSlowLinkBetweenTwoZonesTakesNoNodeDown`).
-In the script, the decision lag also rises to as much as 15 s about twice a minute while the fault lasts. The cause is not known.
+## Nodes were still marked down
+
+With 500 bytes a second between two zones, `TestSlowLinkBetweenTwoZonesTakesNoNodeDown` showed four more causes. The runs had six or nine simulated nodes, and each row includes the earlier ones.
+
+| Cause | Change | Runs with a node down or evicted |
+|---|---|---|
+| The first intermediary was behind the same link, which passes pings | Those in a third zone go first | 6 of 9 |
+| Finding the detour of each pair takes about as long as the eviction's 8 s | A report does not count while other pairs avoid the same link | 3 of 15 |
+| A direct ping ended the detour for the 4 s of the probes that restored it | The detour lasts through them | 3 of 24 |
+| The leader's route was probed only after 3 s without contact, when the node was already down | The heartbeat after a failed one takes the detour | 0 of 24, all with nine nodes |
+
+The lag that rose about twice a minute matches the 30 s after which a writer tried its follower behind the link again. A member with a detour now gets no new stream. The simulated lag still reaches 12 s once,
+until the first streams across the link are sealed.
+
+**Open.** Only about eight nodes at a time take a detour after a failed heartbeat, to spare an overloaded leader. In a large cluster, others can still be marked down briefly if the link passes pings but no heartbeats.

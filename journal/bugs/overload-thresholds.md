@@ -1,7 +1,7 @@
 # Thresholds that differ from the second release's documentation
 
 **Found by** a review that compared that documentation with the code. A tester had also seen no pacing with a stalled pipeline.
-Nothing was changed, so there is no new cost. Each test is an expected failure.
+Nothing was changed then, and each test was an expected failure. The first four have [since been resolved](../zone-loss.md#pacing-and-refusal).
 
 | Documented | Today | Why it stays | Test |
 |---|---|---|---|
