@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"flowdedup/internal/platform/host"
@@ -20,10 +21,11 @@ func printStatusChanges(ctx context.Context, client *api.Client) {
 		if err != nil {
 			continue
 		}
-		text := fmt.Sprintf("%s, catching up: %t", status.Health, status.IsCatchingUp)
+		parts := []string{fmt.Sprintf("%s, catching up: %t", status.Health, status.IsCatchingUp)}
 		for _, problem := range status.Problems {
-			text += "; " + problem.Description
+			parts = append(parts, problem.Description)
 		}
+		text := strings.Join(parts, "; ")
 		if text != previous {
 			fmt.Printf("status: lag %.0f s, %s\n", status.DecisionLagSeconds, text)
 		}

@@ -28,7 +28,7 @@ func (s *Service) ListIntermediaries(address string) []string {
 			followers = append(followers, member)
 		}
 	}
-	members := append(followers, leader...)
+	members := slices.Concat(followers, leader)
 	slices.SortStableFunc(members, func(a, b *state.Member) int {
 		return state.GetOverlapCost(a, &s.config.Self, peer) - state.GetOverlapCost(b, &s.config.Self, peer)
 	})

@@ -18,7 +18,7 @@ func (t *Transport) AvoidSlowRoute(ctx context.Context, peer Peer, limits ProbeL
 	t.maintainProbedDetour(ctx, peer, limits, nil)
 }
 
-// maintainProbedDetour is AvoidSlowRoute. Calls go through initial, unless it is nil, until the first probes have ended.
+// maintainProbedDetour is AvoidSlowRoute. Calls go through initial, unless it is nil, during the first probes.
 func (t *Transport) maintainProbedDetour(ctx context.Context, peer Peer, limits ProbeLimits, initial *string) {
 	if t.topology.Load() == nil {
 		return
