@@ -113,9 +113,7 @@ func (s *Service) runRepair(ctx context.Context) {
 			s.store.ProbeDisk()
 			continue
 		}
-		if s.store.GetHealth().GetMaxLatency() > state.SuspectDiskLatency {
-			s.store.ProbeDisk() // A node that is marked down has no other writes that could show its recovery.
-		}
+		s.probeSlowDisk()
 		state := s.config.Catalog.GetState()
 		for key, hasFailed := range s.damage.takeKeys() {
 			if !isSealed(state, key.Stream) || !s.repairExtent(ctx, key, true) {
@@ -126,6 +124,19 @@ func (s *Service) runRepair(ctx context.Context) {
 		unconfirmed := s.listUnconfirmedStreams(state)
 		maps.DeleteFunc(isComplete, func(key epochlog.Key, _ bool) bool { return unconfirmed[key.Stream] == nil })
 		s.completeCopies(ctx, unconfirmed, isComplete)
+	}
+}
+
+// probeSlowDisk updates the latencies of a suspect disk. A node that is marked down has no other operations that could
+// show its recovery, so it repeats a fast probe until the averages have forgotten the slow ones.
+func (s *Service) probeSlowDisk() {
+	isDown := !s.config.Catalog.GetState().IsLive(s.config.Process.Node)
+	for s.store.GetHealth().GetMaxLatency() > state.SuspectDiskLatency {
+		previous, startTime := s.store.GetHealth().GetMaxLatency(), time.Now()
+		s.store.ProbeDisk()
+		if !isDown || time.Since(startTime) > state.SuspectDiskLatency || s.store.GetHealth().GetMaxLatency() >= previous {
+			return
+		}
 	}
 }
 
