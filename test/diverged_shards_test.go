@@ -20,16 +20,31 @@ import (
 // The running node has newer memberships of its shards, which name it, and the founders' metadata does not list it.
 func TestRolledBackFoundersRecoverFromMeetingARunningLaterNode(t *testing.T) {
 	t.Parallel()
-	runMeetingAfterRollback(t, false)
+	runMeetingAfterRollback(t, unlistedInBackup)
 }
 
 // The founders' metadata lists the running node, but with an earlier process.
 func TestRolledBackFoundersRecoverFromMeetingANodeThatWasDownInTheirBackup(t *testing.T) {
 	t.Parallel()
-	runMeetingAfterRollback(t, true)
+	runMeetingAfterRollback(t, stoppedInBackup)
 }
 
-func runMeetingAfterRollback(t *testing.T, isDownInBackup bool) {
+// The founders' metadata lists the running process itself, which has received other replicas since.
+func TestRolledBackFoundersRecoverFromMeetingANodeThatWasPausedInTheirBackup(t *testing.T) {
+	t.Parallel()
+	runMeetingAfterRollback(t, pausedInBackup)
+}
+
+// backupState is that of node d when the founders' backup is made.
+type backupState int
+
+const (
+	unlistedInBackup backupState = iota
+	stoppedInBackup
+	pausedInBackup
+)
+
+func runMeetingAfterRollback(t *testing.T, inBackup backupState) {
 	synctest.Test(t, func(t *testing.T) {
 		c := simcluster.New(t, model.Settings{
 			Window: 2 * time.Second, Bucket: 5 * time.Second, Lookback: 10 * time.Second, PartitionCount: 8, ShardCount: 16,
@@ -39,20 +54,26 @@ func runMeetingAfterRollback(t *testing.T, isDownInBackup bool) {
 		c.WaitUntilReady()
 		time.Sleep(10 * time.Second)
 		founders := c.Machines
-		if isDownInBackup {
+		if inBackup != unlistedInBackup {
 			c.AddNode("d")
 			time.Sleep(10 * time.Second)
-			c.StopNode(3)
+			if inBackup == stoppedInBackup {
+				c.StopNode(3)
+			}
+			c.Machines[3].SetPaused(inBackup == pausedInBackup)
 			time.Sleep(40 * time.Second) // Its replicas are replaced.
 		}
 		var backups []simhost.Snapshot
 		for _, founder := range founders {
 			backups = append(backups, founder.TakeSnapshot())
 		}
-		if isDownInBackup {
-			c.RestartNode(3)
-		} else {
+		switch inBackup {
+		case unlistedInBackup:
 			c.AddNode("d")
+		case stoppedInBackup:
+			c.RestartNode(3)
+		case pausedInBackup:
+			c.Machines[3].SetPaused(false)
 		}
 		time.Sleep(20 * time.Second)
 		partitionMachines(c, founders, c.Machines[3:])
@@ -81,7 +102,7 @@ func runMeetingAfterRollback(t *testing.T, isDownInBackup bool) {
 		c.World.Heal()
 		time.Sleep(90 * time.Second)
 		require.Len(t, c.Exits, 1, "node d must have exited")
-		if isDownInBackup {
+		if inBackup != unlistedInBackup {
 			require.Error(t, <-c.Exits)
 			c.RestartNode(3)
 			time.Sleep(30 * time.Second)

@@ -13,7 +13,9 @@ last join, so its next start rejoined with those replicas. One of two runs then 
 metadata is known. A node that has just joined is ignored until the next heartbeat response, and Raft repeats its messages. And a superseded node forgets its last join only
 if other metadata replicas have superseded it. Otherwise it exits at every start until it is emptied.
 
-**Not covered,** and not tested: a node whose process was marked down in the backup, resumed afterwards, and still runs. The old disks have its registration, and take it back.
+**A third route** was a process that was marked down in the backup, and resumed afterwards. The old disks have its registration, and took it back: up to 11 of about 60
+sealed records then disappeared. A node now stops if the same metadata replicas lack streams that it has written, as its running state or its stored copy shows.
+The leader takes a member back only after it has accepted a state of the current term, so the shards never hear from it before that check.
 
-**Tests.** `TestRolledBackFoundersRecoverFromMeetingARunningLaterNode`, which now also compares the records from before and after the meeting, and
-`TestRolledBackFoundersRecoverFromMeetingANodeThatWasDownInTheirBackup`.
+**Tests.** `TestRolledBackFoundersRecoverFromMeetingARunningLaterNode`, which now also compares the records from before and after the meeting,
+`TestRolledBackFoundersRecoverFromMeetingANodeThatWasDownInTheirBackup` and `TestRolledBackFoundersRecoverFromMeetingANodeThatWasPausedInTheirBackup`.

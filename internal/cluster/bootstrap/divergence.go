@@ -55,3 +55,23 @@ func (n *Node) newDivergenceError(cluster *Record) error {
 			"separate cluster; to rejoin, empty the directory", state.ListAddresses(cluster.Members)),
 	}
 }
+
+// hasRunAheadOf reports whether this node has written streams in the history of own that cluster lacks, because the
+// same metadata replicas were rolled back. They do not consult a member that their disks list as down (witness.go).
+func (n *Node) hasRunAheadOf(cluster, own *state.State) bool {
+	// A forced recovery needs the replicas of the survivors.
+	if CountRecoveries(cluster.Version) > CountRecoveries(own.Version) ||
+		!slices.Equal(cluster.MetadataGroup.Voters, own.MetadataGroup.Voters) {
+		return false
+	}
+	end := state.FindCommonEnd(own.Terms, cluster.Terms)
+	if end.LastStreamID >= own.LastStreamID {
+		return false
+	}
+	for id, stream := range own.Streams {
+		if id > end.LastStreamID && stream.Writer.Node == n.config.Self.Process.Node {
+			return true
+		}
+	}
+	return false
+}

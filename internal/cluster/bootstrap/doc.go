@@ -17,7 +17,8 @@
 //	          that process runs on the original of the directory     exit
 //	admitted  the leader has registered the process                  joined
 //	          the leader's history lacks the directory's last join   exit with ErrUnlistedDirectory (location.go)
-//	joined    a newer record shows that the leader has old disks     exit with ErrOutdatedGroup (witness.go)
+//	joined    the leader's history lacks the process's streams       exit with ErrUnlistedDirectory (divergence.go)
+//	          a newer record shows that the leader has old disks     exit with ErrOutdatedGroup (witness.go)
 //	          another process has registered with the node's ID      exit with ErrSuperseded
 //	admitted  a newer record lists the directory as removed          exit with ErrRemoved
 //	or joined it lacks logs that this history has released           exit with ErrRemoved (divergence.go)

@@ -94,7 +94,8 @@ func (h *processHistory) recordState(state *state.State) {
 // FetchExcludingState follows the end of the membership with cause.
 func (n *Node) FetchExcludingState(ctx context.Context, cause error) {
 	causes := []error{state.ErrRemoved, state.ErrSuperseded, ErrOutdatedGroup, ErrUnlistedDirectory}
-	if !slices.ContainsFunc(causes, func(target error) bool { return errors.Is(cause, target) }) {
+	isExclusion := slices.ContainsFunc(causes, func(target error) bool { return errors.Is(cause, target) })
+	if !isExclusion || n.GetExcludingIncarnation().State != nil {
 		return
 	}
 	newest, record := n.member.GetState(), n.GetRecord()
@@ -199,6 +200,10 @@ func (n *Node) AcceptState(current *state.State) error {
 	}
 	n.historyMutex.Lock()
 	defer n.historyMutex.Unlock()
+	if n.history.registered != nil && n.hasRunAheadOf(current, n.history.registered) {
+		n.history.excluding = current
+		return ErrUnlistedDirectory
+	}
 	n.history.recordState(current)
 	return nil
 }

@@ -100,10 +100,13 @@ func (c *Config) storeLocation(current Location) {
 }
 
 // checkUnlistedDirectory returns an error if this directory has joined the cluster, although state lacks that
-// registration. Its replicas are then from a history that the cluster lacks, and would replace the current ones.
+// registration or a later return. Its replicas are then from a history that the cluster lacks, and would replace the
+// current ones.
 func (n *Node) checkUnlistedDirectory(ctx context.Context, current *state.State) (mayJoin bool, err error) {
+	copied, copyErr := state.ApplyDeltas(&state.State{}, n.getStartCopy().Snapshot)
+	hasRunAhead := copyErr == nil && n.hasRunAheadOf(current, copied)
 	switch {
-	case !n.startLocation.isAheadOf(current, n.config.Self.Process.Node):
+	case !hasRunAhead && !n.startLocation.isAheadOf(current, n.config.Self.Process.Node):
 		return true, nil
 	case n.confirmedVersion == 0:
 		// state may be from a deposed leader, which cannot commit the operation.

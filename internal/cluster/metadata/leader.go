@@ -227,7 +227,11 @@ func (l *leader) handleHeartbeat(ctx context.Context, request *control.Heartbeat
 	request.UngroupProgress()
 	l.mutex.Lock()
 	current := l.machine.getState()
-	if current.IsRegistered(request.Process) {
+	// A member returns only once it has accepted a state of this term. Until then, it may follow another history.
+	// A node of format version 5 sends no TermID.
+	followsThisHistory := (request.TermID == 0 || request.TermID == current.GetTermID()) &&
+		request.Version <= current.Version
+	if current.IsRegistered(request.Process) && (current.IsLive(request.Process.Node) || followsThisHistory) {
 		l.controller.RecordHeartbeat(request, receivedAt)
 		l.reported.NotifyAll()
 		l.recordCounters(request.Process, request.Status.Counters)
