@@ -57,7 +57,7 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 		}
 		finished = append(finished, tasks[index].ID)
 	}
-	batcher, groupCount := newGroupBatcher(tasks), batchGrowthFactor
+	batcher, groupCount := newGroupBatcher(tasks), t.sample.getFirstBatchSize(t.planLimit)
 	for isFrontier && groupCount < batcher.countRemainingGroups() {
 		var err error
 		if groupCount, err = t.runBatch(ctx, batcher, groupCount); err != nil {
@@ -101,8 +101,7 @@ func (t *traversal) runBatch(ctx context.Context, batcher *groupBatcher, groupCo
 	if t.plan.weight > t.planLimit*3/4 {
 		err = t.commitPlan(ctx)
 	}
-	// A batch takes half of the remaining weight, because its groups may be larger than the previous ones.
-	return min(max((t.planLimit-t.plan.weight)/(2*groupWeight), 1), batchGrowthFactor*t.sample.groupCount), err
+	return t.sample.getBatchSize(groupWeight, t.planLimit-t.plan.weight), err
 }
 
 func (t *traversal) getTotalWeight() int { return t.committedWeight + t.plan.weight }

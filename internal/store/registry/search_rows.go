@@ -39,11 +39,8 @@ func (s *Shard) CommitSearchSegment(ctx context.Context, segment SearchSegment, 
 	for index, page := range pages {
 		blocks.addContent(segment.getPageID(index), page)
 	}
-	for _, rows := range blocks.full {
-		s.writtenBytes.Add(int64(rows.GetSize()))
-		if _, err := s.proposeOwnCommand(ctx, rows, nil); err != nil {
-			return err
-		}
+	if err := s.proposeBlocks(ctx, blocks.full); err != nil {
+		return err
 	}
 	s.writtenBytes.Add(int64(blocks.current.GetSize()))
 	_, err := s.proposeOwnCommand(ctx, blocks.current, encodeCommand(searchSegmentCommand, segment))

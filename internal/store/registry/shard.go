@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
@@ -96,6 +98,22 @@ func (s *Shard) proposeOwnCommand(
 		return commandResult{}, err
 	}
 	return checkRejection(convertResult(s.group.ProposeWithRows(ctx, blocks, command)))
+}
+
+// proposeBlocks commits entries that have only attached rows, in any order.
+func (s *Shard) proposeBlocks(ctx context.Context, entries []consensus.AttachedRows) error {
+	// These share their round trip and their fsync, and still delay another worker's command only briefly.
+	const maxConcurrentEntries = 4
+	proposals, ctx := errgroup.WithContext(ctx)
+	proposals.SetLimit(maxConcurrentEntries)
+	for _, rows := range entries {
+		s.writtenBytes.Add(int64(rows.GetSize()))
+		proposals.Go(func() error {
+			_, err := s.proposeOwnCommand(ctx, rows, nil)
+			return err
+		})
+	}
+	return proposals.Wait()
 }
 
 func checkRejection(result commandResult, err error) (commandResult, error) {

@@ -125,11 +125,8 @@ func (w *Writer) Flush(ctx context.Context) error {
 	if err := w.registerPacks(ctx, len(fullBlocks)+len(fullRows) > 0); err != nil {
 		return err
 	}
-	for _, blocks := range fullBlocks {
-		w.shard.writtenBytes.Add(int64(blocks.GetSize()))
-		if _, err := w.shard.proposeOwnCommand(ctx, blocks, nil); err != nil {
-			return err
-		}
+	if err := w.shard.proposeBlocks(ctx, fullBlocks); err != nil {
+		return err
 	}
 	for _, rows := range fullRows {
 		if err := w.proposeRows(ctx, rows, &update{}); err != nil {
