@@ -20,7 +20,7 @@ if that group expired during an outage, although the second retained it.
 
 One answer, or a synthetic probe, cannot show that content is at fault. Each shard now tracks the delivered parts of each pending
 trace, adapts its request size after any error, and defers a trace that fails alone. The later traces are the probe:
-[the manual](../../docs/exploring.md#failures-and-skips) has the rule. The totals of skips are replicated with the cursor from format
+[the manual](../../docs/export.md#failures-and-skips) has the rule. The totals of skips are replicated with the cursor from format
 version 5 on, and `status` and an alert report them. A group that outlives a trace's preferred group holds its own
 cursor until that trace is exported. The first attempt moved the trace to the other group in the leader's memory, and an independent test
 lost it with a restart (`export_restart_forgets_moved_trace`).

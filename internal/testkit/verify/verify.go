@@ -1,14 +1,3 @@
-// Package verify checks a cluster against the promises P1 to P5 and the exact counts of docs/guarantees.md, using only
-// OTLP and the read API. It shares no code with the server.
-//
-// A check has three phases. While the load runs, an observer reads records repeatedly and compares them with
-// regenerated spans and with its earlier reads. Once the last bucket is sealed, the workload is replayed against the
-// recorded arrival times, which gives the windows of every trace; each stored trace is compared with them, and the
-// rest only add to per-flow counts. The result is a Ledger. MergeLedgers then sums the ledgers of all client machines
-// and checks what needs the sums. Memory grows with the stored records and by 4 bytes per request, not per trace.
-//
-// A request whose outcome is unknown may have been saved at any time in an interval. For its traces the verifier
-// enumerates every possible window, so counts become ranges, and it never reports a correct cluster as wrong.
 package verify
 
 import (
