@@ -90,3 +90,8 @@ Three expected failures demanded what an earlier release had documented, and now
 ## Not changed
 
 "Busy failover" remains. Direct clients resend 10 s of requests at once, which has a [floor](checkpoints.md#the-floor) above its target.
+
+## 1,000 nodes on real machines
+
+**Question.** 132 nodes saturate one machine, and the simulated 1,000 have no streams, relays or CPU limits. When a third of 1,008 real nodes fails at once under load,
+does the metadata leader mark exactly those down, and is the bucket sealed in time? Six nodes a core need 21 eight-core machines, and one client.
