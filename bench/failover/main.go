@@ -49,6 +49,7 @@ type options struct {
 	RestartPause time.Duration `default:"10s" help:"Time between a node's readiness and the next restart."`
 	Slowdown     float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
 	Command      string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
+	OtherClients bool          `help:"Other programs also send to the cluster."`
 	Verify       bool          `default:"true" negatable:"" help:"Check the promises after the load."`
 }
 
@@ -80,6 +81,7 @@ func (o *options) runBenchmark(ctx context.Context) error {
 	defer endLoad()
 
 	checks := verify.Config{SampleSize: 1, HasFaults: true, MaxSaveDelay: 4 * time.Second, Logger: slog.Default()}
+	checks.HasOtherClients = o.OtherClients
 	for _, node := range cluster.Nodes {
 		load.Endpoints, checks.APIs = append(load.Endpoints, node.OTLPGRPC), append(checks.APIs, node.API)
 	}

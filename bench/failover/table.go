@@ -43,6 +43,7 @@ func (t *table) addAcknowledgement(acknowledgement loadgen.Acknowledgement) {
 
 func (t *table) addSample(sample loadgen.Sample) {
 	agentCounts, remoteCount := map[model.NodeID]int{}, 0
+	previous := t.total
 	t.total = upstream.Status{}
 	for _, status := range t.fleet.ListStatuses() {
 		agentCounts[status.Primary.ID]++
@@ -68,9 +69,11 @@ func (t *table) addSample(sample loadgen.Sample) {
 		fmt.Fprintf(&columns, " %3d/%3.0f%%", agentCounts[node.ID], 100*utilization)
 		t.usedTimes[index] = usedTime
 	}
-	fmt.Printf("%3.0fs %6d spans, p50 %4.0f, p99 %4.0f, max %4.0f ms, %d failed, %3d in another zone; agents/CPU:%s\n",
+	fmt.Printf("%3.0fs %6d spans, p50 %4.0f, p99 %4.0f, max %4.0f ms, %d failed, %d attempts, %d dials, "+
+		"%3d in another zone; agents/CPU:%s\n",
 		sample.ElapsedSeconds, sample.AcknowledgedSpans, sample.Latency.P50Ms, sample.Latency.P99Ms, sample.Latency.MaxMs,
-		sample.Attempts.GetFailureCount(), remoteCount, &columns)
+		sample.Attempts.GetFailureCount(), t.total.AttemptCount-previous.AttemptCount, t.total.DialCount-previous.DialCount,
+		remoteCount, &columns)
 }
 
 func (t *table) printTotals() {

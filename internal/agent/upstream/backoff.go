@@ -106,7 +106,7 @@ func (d *delivery) waitForBackoff(ctx context.Context) bool {
 	return true
 }
 
-// recordRefusingNode follows a dial that has reached a node that refuses everything. It requires mutex.
+// recordRefusingNode follows a sign that a dial would reach one more node that refuses everything. It requires mutex.
 func (p *Pool) recordRefusingNode() {
 	if time.Since(p.search.failedAt) > 2*maxSearchBackoff {
 		p.search.count = 0

@@ -23,7 +23,7 @@ func TestClusterThatRefusesGetsFewCallsAndNoNewConnections(t *testing.T) {
 			require.LessOrEqual(t, c.countExports(), 55)
 			c.withNodes(func(node *fakeNode) {
 				node.isRefusing = false
-				require.LessOrEqual(t, c.dialCount, slotCount)
+				require.Zero(t, c.dialCount)
 				require.LessOrEqual(t, c.probeCount, 90)
 			})
 			c.deliverConcurrently(20, interval, func(result Result, latency time.Duration) {

@@ -25,10 +25,12 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 	}
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
-	wasRefusing := !c.probedAt.IsZero() && !c.hasSpareCapacity()
+	wasAvailable, wasRefusing := c.topology.IsAvailable, !c.probedAt.IsZero() && !c.hasSpareCapacity()
 	c.topology, c.probedAt, c.respondedAt = topology, time.Now(), time.Now()
 	if wasRefusing && c.hasSpareCapacity() {
 		c.pool.recordRecovery()
+	} else if wasAvailable && c.knowsOnlyRefusals() {
+		c.pool.recordRefusingNode()
 	}
 	c.clockTime, c.clockReadAt = topology.Time, c.probedAt
 	c.isLeaving, c.isExpired = c.needsMove, time.Since(c.createdAt) > c.maxAge

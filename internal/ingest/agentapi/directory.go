@@ -178,7 +178,11 @@ func (d *Directory) GetTopology(request TopologyRequest) Topology {
 	topology := Topology{
 		ClusterID: current.ClusterID, Time: d.config.View.GetTime(), Window: current.Settings.Window, Self: d.config.Self,
 		IsAvailable: d.config.IsAccepting() && isAvailable(current, d.config.Self.ID),
-		Nodes:       d.balance.Load().drawNodes(request.Zone), Replay: getReplay(current),
+		Replay:      getReplay(current),
+	}
+	// The reports show a refusal of the whole cluster only seconds later.
+	if current.Refusal == "" {
+		topology.Nodes = d.balance.Load().drawNodes(request.Zone)
 	}
 	if offersFrames(current) {
 		topology.FrameVersion, topology.TagKeys = frame.Version, current.Identity.GetRules(topology.Time).TagKeys
