@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -58,8 +59,12 @@ func plantSkippedCall(path, call string) substitution {
 	return replaceText(path, call, "func() error { if "+isPlanted+" { return nil }; return "+call+" }()")
 }
 
+func listAllPlantedBugs() []plantedBug {
+	return slices.Concat(listPlantedBugs(), listAgentBugs(), listFeatureBugs())
+}
+
 func listPlantedSubstitutions() (substitutions []substitution) {
-	for _, bug := range listPlantedBugs() {
+	for _, bug := range listAllPlantedBugs() {
 		bug.change.replacement = strings.ReplaceAll(bug.change.replacement, isPlanted, "plantedBug == "+strconv.Quote(bug.name))
 		substitutions = append(substitutions, bug.change)
 	}
@@ -68,7 +73,7 @@ func listPlantedSubstitutions() (substitutions []substitution) {
 
 func TestPlantedBugIsCaught(t *testing.T) {
 	t.Parallel()
-	for _, bug := range listPlantedBugs() {
+	for _, bug := range listAllPlantedBugs() {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			correct := getSimulator(t, bug.faults)

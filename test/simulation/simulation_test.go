@@ -144,6 +144,17 @@ func TestArchiveSeeds(t *testing.T) {
 	})
 }
 
+// TestAgentSeeds runs a third as many seeds as TestSeeds.
+func TestAgentSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, getSimulator(t, "agents"), *firstSeed, (*seedCount+2)/3, func(result runResult) bool {
+		summary := regexp.MustCompile(`{HasSpools[^}]*}|(Recovered|Pinned)Traces:\d+`).FindAll(result.history, -1)
+		t.Logf("seed %d: %s", result.seed, summary)
+		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+		return true
+	})
+}
+
 func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 	t.Parallel()
 	program := getSimulator(t, "partial-partition")

@@ -29,6 +29,9 @@ type Totals struct {
 	ArchivedTraces int64 `json:"archived_traces"`
 	// ArchivedLinks counts the members that opened over a lookback before the source of the link to them.
 	ArchivedLinks int64 `json:"archived_links"`
+	// RecoveredTraces and PinnedTraces count the traces that Config.HasPins has checked.
+	RecoveredTraces int64 `json:"recovered_traces"`
+	PinnedTraces    int64 `json:"pinned_traces"`
 	// MaxStoreDelayMs is the longest time from the close of a bucket to the stored_at of a complete record in it.
 	MaxStoreDelayMs int64 `json:"max_store_delay_ms"`
 	// MaxSealDelayMs is the longest time from the close of a bucket to the first poll that showed it sealed.
@@ -47,6 +50,8 @@ func (t *Totals) addTotals(other Totals) {
 	t.KeptTraces += other.KeptTraces
 	t.ArchivedTraces += other.ArchivedTraces
 	t.ArchivedLinks += other.ArchivedLinks
+	t.RecoveredTraces += other.RecoveredTraces
+	t.PinnedTraces += other.PinnedTraces
 	t.MaxStoreDelayMs = max(t.MaxStoreDelayMs, other.MaxStoreDelayMs)
 	t.MaxSealDelayMs = max(t.MaxSealDelayMs, other.MaxSealDelayMs)
 }

@@ -36,6 +36,9 @@ func (r *Report) String() string {
 		optional += fmt.Sprintf("traffic metrics: %d series, %d spans and calls in overflow\n",
 			r.TrafficSeries, r.OverflowCount)
 	}
+	if r.RecoveredTraces+r.PinnedTraces > 0 {
+		optional += fmt.Sprintf("recovered traces: %d\npinned traces: %d\n", r.RecoveredTraces, r.PinnedTraces)
+	}
 	if r.ArchivedTraces > 0 {
 		optional += fmt.Sprintf("archived traces: %d, links to archived traces: %d\n", r.ArchivedTraces, r.ArchivedLinks)
 	}

@@ -47,7 +47,7 @@ type replay struct {
 	totals     Totals
 	periods    map[Range]Range           // the trace count, by the first and last bucket of a trace ID's windows
 	errorSpans map[int32]loadgen.SpanSet // by flow
-	// hasSpool is History.HasSpool, and serviceSpans has the spans of each service of a flow.
+	// hasSpool is true if an agent may have spooled, and serviceSpans has the spans of each service of a flow.
 	hasSpool     bool
 	serviceSpans map[int32][]loadgen.SpanSet
 	outcomes     outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
@@ -62,7 +62,8 @@ func (v *verifier) replayWorkload() outcomeTable {
 		replays[index] = replay{
 			verifier: v, outcomes: outcomes, errorSpans: map[int32]loadgen.SpanSet{}, periods: map[Range]Range{},
 			pending: map[loadgen.TraceNumber]*pendingTrace{}, counts: map[countKey]*expectedCount{},
-			hasSpool: v.history.HasSpool(), serviceSpans: map[int32][]loadgen.SpanSet{},
+			hasSpool:     v.history.HasSpool() || v.config.WaitForSpools != nil,
+			serviceSpans: map[int32][]loadgen.SpanSet{},
 		}
 		workers.Go(func() { replays[index].replayTraces(loadgen.TraceNumber(index), loadgen.TraceNumber(len(replays))) })
 	}
@@ -148,6 +149,9 @@ func (v *verifier) newOutcomeTable() outcomeTable {
 			outcomes[member.trace] = nil
 		}
 	}
+	for _, r := range v.recoveries {
+		outcomes[r.trace] = nil
+	}
 	for trace := range outcomes {
 		outcomes[trace] = &outcome{}
 	}
@@ -171,7 +175,7 @@ func (r *replay) addFragment(fragment loadgen.Fragment, attempts []loadgen.Deliv
 		if !attempt.IsAcknowledged {
 			arrival = arrival.addRange(Range{-clockToleranceMs, clockToleranceMs + r.config.MaxSaveDelay.Milliseconds()})
 		}
-		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, 0, attempt.IsSpooled, loops}
+		added := delivery{fragment.GetSpans(), arrival, attempt.IsAcknowledged, 0, attempt.IsSpooled, loops, 0}
 		if r.hasSpool && !attempt.IsAcknowledged {
 			pending.deliveries = r.appendSpooledDeliveries(pending.deliveries, fragment, added)
 		} else {

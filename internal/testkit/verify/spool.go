@@ -6,10 +6,16 @@ import (
 	"flowdedup/internal/testkit/loadgen"
 )
 
+// maxReplayRepeatCount bounds the further replays of a request, after a lost answer or a power loss of its agent.
+const maxReplayRepeatCount = 4
+
 // appendSpooledDeliveries appends the parts of whole, a delivery of fragment that is or may be in an agent's spool. An
 // agent replays each service's spans separately, at any time until the end of the run.
 func (r *replay) appendSpooledDeliveries(output []delivery, fragment loadgen.Fragment, whole delivery) []delivery {
 	whole.arrival.Max = max(whole.arrival.Max, r.endMs)
+	if r.config.HasFaults && r.config.WaitForSpools != nil {
+		whole.replayRepeatCount = maxReplayRepeatCount
+	}
 	for _, spans := range r.getServiceSpans(fragment) {
 		part := whole
 		part.spans &= spans

@@ -156,7 +156,7 @@ func (r *replay) countLateTraffic(plan []plannedSpan, deliveries []delivery, win
 		if current.isAcknowledged && !r.timing.mayBeInWindow(current, windows) {
 			count = Range{1, 1}
 		} else if !isExact && current.arrival.Max >= windows[0].opening.Min+r.timing.window {
-			count.Max = 1
+			count.Max = 1 + current.replayRepeatCount
 		}
 		if r.config.HasFaults {
 			count.Max *= 2 // A request counts twice if a node fails while logging it.

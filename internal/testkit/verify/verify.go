@@ -30,7 +30,11 @@ type Config struct {
 	SampleSize   int           `help:"Records per bucket that are read repeatedly during the run. Default: 1000."`
 	HasKeepRules bool          `name:"keep-rules" help:"Add two keep rules for the run, and check their traces."`
 	HasArchive   bool          `name:"archive" help:"Wait for the lookback. Check archived traces and the links to them."`
+	HasPins      bool          `name:"pins" help:"Read and pin a trace by ID each second, and check both."`
 
+	// WaitForSpools must be set if the endpoints are agents with spools. It follows the load, and returns once those are
+	// empty.
+	WaitForSpools func() `kong:"-"`
 	// HasOtherClients allows late spans of services that the workload does not have.
 	HasOtherClients bool `kong:"-"`
 	// IsWorking reports whether the node of an element of APIs must answer reads after the load. By default every node
@@ -146,6 +150,7 @@ func RunShard(ctx, loadContext context.Context, generator *loadgen.Generator, co
 	}
 	config.Logger.Info("replaying the workload")
 	outcomes := v.replayWorkload()
+	v.checkRecoveries(outcomes)
 	if config.HasArchive {
 		if err := v.checkArchive(ctx, outcomes); err != nil {
 			return nil, err
@@ -181,6 +186,8 @@ type verifier struct {
 	keepRules   []*keepRule
 	keptRecords []*observedRecord
 	keptFromMs  int64
+	// recoveries is empty unless Config.HasPins.
+	recoveries []*recovery
 
 	// traffic is nil unless the traffic metrics are checked.
 	traffic       *trafficModel
@@ -210,6 +217,7 @@ func (v *verifier) observeRun(ctx, loadContext context.Context, generator *loadg
 	if err := v.observeKeptTraces(ctx); err != nil {
 		return err
 	}
+	v.observePins(ctx)
 	return v.observeTraffic(ctx)
 }
 
@@ -221,8 +229,18 @@ func (v *verifier) observeLoad(ctx, loadContext context.Context, generator *load
 	var load errgroup.Group
 	load.Go(func() error {
 		defer cancel()
-		return generator.Run(runContext)
+		err := generator.Run(runContext)
+		if err == nil && v.config.WaitForSpools != nil {
+			v.config.WaitForSpools()
+		}
+		return err
 	})
+	if v.config.HasPins {
+		load.Go(func() error {
+			v.observeRecoveries(runContext)
+			return nil
+		})
+	}
 	for loadgen.SleepContext(runContext, v.getPollInterval()) == nil {
 		_ = v.pollBuckets(runContext) // Reads may fail during faults. The final read must succeed.
 	}

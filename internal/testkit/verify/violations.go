@@ -25,6 +25,8 @@ const (
 	RuleKeep       Rule = "keep"     // keep rules count and store exactly the matching traces
 	RuleTraffic    Rule = "traffic"  // the traffic metrics count each span and call once
 	RuleArchive    Rule = "archive"  // archived traces and late spans are whole, or their period is reported as missed
+	RuleRecovery   Rule = "recovery" // a trace is readable by ID within its lookback, with the spans of a window
+	RulePin        Rule = "pin"      // a pinned trace is stored whole
 	RuleNovelty    Rule = "new"      // new, subset_of and first_seen follow from the earlier records
 )
 

@@ -39,6 +39,8 @@ type delivery struct {
 	// isSpooled is true for a delivery without an arrival time that must be saved nevertheless.
 	isSpooled bool
 	loops     loadgen.Loops
+	// replayRepeatCount is the number of further times that an agent may have replayed the spans.
+	replayRepeatCount int64
 }
 
 func (d delivery) countSpans(spans loadgen.SpanSet) int64 { return int64(d.loops.CountSpans(spans)) }
@@ -117,12 +119,15 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 	acknowledged := slices.DeleteFunc(slices.Clone(deliveries), func(d delivery) bool { return !d.isAcknowledged })
 	// Each delivery that is not acknowledged adds at most one window.
 	maxWindowCount := t.computeExactOutcome(acknowledged, nil).windowCount.Max + int64(len(deliveries)-len(acknowledged))
+	for _, current := range deliveries {
+		maxWindowCount += current.replayRepeatCount
+	}
 	result := outcome{windows: windows}
 	result.windowCount.Max = min(maxWindowCount, t.getMaxWindowCount(Range{earliest, latest}))
 	for _, current := range deliveries {
 		if current.arrival.Max >= earliest+t.window {
-			result.lateSpans.Max += current.countSpans(current.spans)
-			result.lateErrors.Max += current.countSpans(current.errorSpans)
+			result.lateSpans.Max += (1 + current.replayRepeatCount) * current.countSpans(current.spans)
+			result.lateErrors.Max += (1 + current.replayRepeatCount) * current.countSpans(current.errorSpans)
 		}
 		if current.isAcknowledged && !t.mayBeInWindow(current, windows) {
 			result.lateSpans.Min += current.countSpans(current.spans)

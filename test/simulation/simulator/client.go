@@ -43,14 +43,19 @@ func (c *cluster) wrapSender(sender loadgen.Sender) loadgen.Sender {
 		if !target.isScheduled() || target.hasFault && c.AvoidsFaults {
 			return loadgen.Response{Outcome: loadgen.OutcomeNotSent, Err: syscall.EHOSTUNREACH}
 		}
-		select {
-		case c.requestStarts <- struct{}{}:
-		default:
-		}
+		c.announceRequest()
 		response := sender.Send(ctx, connection, body)
 		c.checkAttempt(target, body, response, time.Since(startTime))
 		return response
 	})
+}
+
+// announceRequest ends one waitForRequestInFlight.
+func (c *cluster) announceRequest() {
+	select {
+	case c.requestStarts <- struct{}{}:
+	default:
+	}
 }
 
 // waitForRequestInFlight returns at a random moment of the next request's commit, or after one second.
@@ -73,8 +78,15 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	if !isPrompt && target.isHealthySince(startTime) && !c.hasSeveralFaults(startTime) {
 		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
 	}
-	if response.Outcome != loadgen.OutcomeAcknowledged || isPrompt && rand.N(durabilitySampleInterval) != 0 ||
-		!isPrompt && c.isReleased(model.Time(response.ArrivalMs)) {
+	if response.Outcome == loadgen.OutcomeAcknowledged {
+		c.checkDurability(string(target.id), body, response, latency)
+	}
+}
+
+// checkDurability takes an acknowledgement that sender has just returned.
+func (c *cluster) checkDurability(sender string, body []byte, response loadgen.Response, latency time.Duration) {
+	startTime, isPrompt := time.Now().Add(-latency), latency <= maxHealthyLatency
+	if isPrompt && rand.N(durabilitySampleInterval) != 0 || !isPrompt && c.isReleased(model.Time(response.ArrivalMs)) {
 		return
 	}
 	if response.RejectedSpans > 0 {
@@ -87,7 +99,7 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 		}
 	}
 	if copyCount < 2 {
-		failRun("durability: %s acknowledged a request that is synced on %d machines", target.id, copyCount)
+		failRun("durability: %s acknowledged a request that is synced on %d machines", sender, copyCount)
 	}
 }
 
@@ -112,13 +124,13 @@ func (s *server) isHealthySince(moment time.Time) bool {
 	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
 }
 
-// hasSyncedCopy looks for body as sent, and for its request as a node encodes it.
+// hasSyncedCopy looks for body as sent, and for its request as a node or an agent encodes it.
 func (s *server) hasSyncedCopy(body []byte, spans requestContent) bool {
 	synced := s.CloneSyncedFiles()
 	return slices.ContainsFunc(s.listStreamFiles(), func(file simhost.File) bool {
 		content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
 		isDamaged := slices.Contains(s.damagedPaths, file.Path)
 		log := cutLog(file.Path, content, isDamaged)
-		return bytes.Contains(log, body) || spans.isInColumns(log, isDamaged)
+		return bytes.Contains(log, body) || spans.isInColumns(log, isDamaged) || isCompressedByAgent(log, body)
 	})
 }

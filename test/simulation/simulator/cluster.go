@@ -42,6 +42,7 @@ type cluster struct {
 	world         *simhost.World
 	clientNetwork host.Network
 	servers       []*server
+	agents        []*agentHost
 	lastProcessID uint16
 	processors    map[uint16]*processor
 

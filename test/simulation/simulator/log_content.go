@@ -124,6 +124,13 @@ func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
 	})
 }
 
+// isCompressedByAgent reports whether log has request as an agent sends it before it can send frames.
+func isCompressedByAgent(log, request []byte) bool {
+	return slices.ContainsFunc(listPayloads(log, otlp.Snappy), func(payload []byte) bool {
+		return bytes.Equal(decompressBody(payload), request)
+	})
+}
+
 func listTraceIDs(record []byte) (ids []model.TraceID) {
 	var reader columns.Reader
 	if reader.DecodeRecord(record) != nil {

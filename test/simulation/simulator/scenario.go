@@ -44,6 +44,8 @@ type scenario struct {
 	WorkCosts map[string]time.Duration
 	// Archive is nil without an archive.
 	Archive *sharedArchive
+	// Agents is nil if the clients send directly.
+	Agents *agentScenario
 }
 
 func drawScenario() scenario {
@@ -150,6 +152,9 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 		verification.APIs = append(verification.APIs, server.addresses.API)
 	}
 	load.Dial, load.WrapSender = c.dialServer, c.wrapSender
+	if c.Agents != nil {
+		c.startAgents(&load, &verification)
+	}
 	generator, err := loadgen.New(load)
 	if err != nil {
 		failRun("create the load: %v", err)
