@@ -96,7 +96,8 @@ func (c *agentCommand) limitRuntime() {
 		debug.SetGCPercent(agentGCPercent)
 	}
 	runtime.MemProfileRate = 0
-	bufferpool.SetLimit(int64(c.RequestMemory) / 8)
+	// A lower limit costs a saturated agent a sixth of its CPU time, for new buffers and their collection.
+	bufferpool.SetLimit(int64(c.RequestMemory) / 2)
 }
 
 func (c *agentCommand) Run(ctx context.Context) error {
