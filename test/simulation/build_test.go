@@ -99,7 +99,8 @@ func buildBinary(name string, substitutions []substitution) (string, error) {
 		directory := filepath.Join(moduleDirectory, filepath.Dir(bug.path))
 		files[directory+"/planted_bugs.go"] = "package " + filepath.Base(directory) + plantingSource
 	}
-	for _, change := range slices.Concat(listRuntimeSubstitutions(runtimeDirectory), listWorkHooks(), substitutions, bugs) {
+	changes := slices.Concat(listRuntimeSubstitutions(runtimeDirectory), listWorkHooks(), substitutions, bugs)
+	for _, change := range changes {
 		if !filepath.IsAbs(change.path) {
 			change.path = filepath.Join(moduleDirectory, change.path)
 		}

@@ -65,7 +65,8 @@ func listAllPlantedBugs() []plantedBug {
 
 func listPlantedSubstitutions() (substitutions []substitution) {
 	for _, bug := range listAllPlantedBugs() {
-		bug.change.replacement = strings.ReplaceAll(bug.change.replacement, isPlanted, "plantedBug == "+strconv.Quote(bug.name))
+		condition := "plantedBug == " + strconv.Quote(bug.name)
+		bug.change.replacement = strings.ReplaceAll(bug.change.replacement, isPlanted, condition)
 		substitutions = append(substitutions, bug.change)
 	}
 	return substitutions

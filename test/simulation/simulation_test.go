@@ -91,8 +91,8 @@ func runProcess(ctx context.Context, program simulator, seed int) runResult {
 	return result
 }
 
-// runSeeds starts a seed whenever it gets a core, and passes the results to visit, concurrently. Once visit has returned
-// false, it ends the remaining runs.
+// runSeeds starts a seed whenever it gets a core, and passes the results to visit, concurrently. Once visit has
+// returned false, it ends the remaining runs.
 func runSeeds(t *testing.T, program simulator, first, count int, visit func(runResult) bool) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

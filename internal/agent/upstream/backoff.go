@@ -33,7 +33,7 @@ func (b *refusalBackoff) scheduleRound() {
 	b.roundCount, b.nextRoundAt = b.roundCount+1, time.Now().Add(addJitter(delay))
 }
 
-// recordRound takes the result of a round. A service's limit, or an attempt without an answer, says nothing of the nodes.
+// recordRound takes the result of a round. A service's limit or a missing answer says nothing of the nodes.
 func (p *Pool) recordRound(result Result, hasSpareCapacity bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

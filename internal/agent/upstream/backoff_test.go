@@ -17,7 +17,7 @@ func TestClusterThatRefusesGetsFewCallsAndNoNewConnections(t *testing.T) {
 			c.withNodes(func(node *fakeNode) { node.isRefusing, c.dialCount, c.probeCount = true, 0, 0 })
 			c.deliverConcurrently(int(100*time.Second/interval), interval, func(result Result, latency time.Duration) {
 				assert.Equal(t, codes.Unavailable, status.Code(result.Err))
-				assert.ErrorContains(t, result.Err, "the node is full")
+				assert.Equal(t, "the node is full", status.Convert(result.Err).Message())
 				assert.Less(t, latency, 10*time.Second)
 			})
 			require.LessOrEqual(t, c.countExports(), 55)

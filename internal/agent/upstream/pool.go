@@ -203,7 +203,7 @@ func (p *Pool) findConnection(excluded ...*connection) (best *connection) {
 }
 
 // promoteStandby exchanges the slots if only the standby is usable. The standbys of a node's agents are spread over the
-// other zones, whereas the rest of its zone may lack the capacity for them. It undoes that if the standby refuses as well.
+// other zones, whereas the rest of its zone may lack the capacity for them. It undoes that if the standby refuses too.
 // It requires mutex.
 func (p *Pool) promoteStandby() {
 	best, standby := p.findConnection(), p.connections[standbySlot]

@@ -13,8 +13,8 @@ import (
 const closedPortDivisor, openPortDivisor = 8, 2
 
 // returnAfterRestart makes the node of ended the primary again once it accepts spans, unless the agent has chosen
-// another. A rolling restart then keeps the division of the agents. Otherwise they would gather on the last nodes faster
-// than the nodes can divide them again (journal/agent-balancing.md).
+// another. A rolling restart then keeps the division of the agents. Otherwise they would gather on the last nodes
+// faster than the nodes can divide them again (journal/agent-balancing.md).
 func (p *Pool) returnAfterRestart(ctx context.Context, ended *connection) {
 	endedAt, divisor := time.Now(), time.Duration(closedPortDivisor)
 	for p.isAwaited(ended) {

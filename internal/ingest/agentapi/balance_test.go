@@ -53,7 +53,8 @@ func newModelCluster() *modelCluster {
 
 func (c *modelCluster) addNode(index int) *modelNode {
 	node := Node{ID: model.NodeID(fmt.Sprint(index)), Zone: getModelZone(index)}
-	c.nodes[node.ID] = &modelNode{report: report{Node: node, Load: Load{CoreCount: 4, Efficiency: 1}}, capacity: modelCapacity}
+	load := Load{CoreCount: 4, Efficiency: 1}
+	c.nodes[node.ID] = &modelNode{report: report{Node: node, Load: load}, capacity: modelCapacity}
 	return c.nodes[node.ID]
 }
 
