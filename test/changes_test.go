@@ -142,7 +142,7 @@ func TestChangesListSurgesSlowTailsAndVersions(t *testing.T) {
 	require.Equal(t, []int{1, 1, 1}, []int{changes.SurgeCount, changes.ShiftedCount, changes.NewCount})
 	require.Equal(t, api.FailureShare{Count: 76, OperationTraceCount: 209, Share: 76.0 / 209}, changes.Surges[0].Failures)
 	require.Equal(t, api.FailureShare{Count: 2, OperationTraceCount: 200, Share: 0.01}, changes.Surges[0].BaselineFailures)
-	require.Equal(t, []any{"read", 99}, []any{changes.Shifted[0].RootName, changes.Shifted[0].Percentile})
+	require.Equal(t, []any{"read", 99.0}, []any{changes.Shifted[0].RootName, changes.Shifted[0].Percentile})
 	require.Equal(t, []api.ServiceVersion{{Service: "fraud", Version: "2.4.1"}}, changes.New[0].ServiceVersions)
 	for service, expected := range map[string]int{"bank": 1, "cache": 0} {
 		filtered := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from, "--service", service)

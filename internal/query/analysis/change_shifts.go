@@ -30,10 +30,10 @@ func (r *reader) newShiftList(selection *changeSelection) *shiftList {
 	return &shiftList{reader: r, changeSelection: selection, top: top}
 }
 
-// compareShifts puts slower flows first, and then those with more traces.
+// compareShifts puts slower flows first, and then those whose traces have gained or saved more time.
 func compareShifts(left, right shift) int {
 	return cmp.Or(cmp.Compare(right.Ratio, 1)-cmp.Compare(left.Ratio, 1),
-		cmp.Compare(right.Shown.TraceCount, left.Shown.TraceCount), left.Shown.Key.Compare(right.Shown.Key))
+		cmp.Compare(right.getChangedSeconds(), left.getChangedSeconds()), left.Shown.Key.Compare(right.Shown.Key))
 }
 
 // addFlow ignores a flow that has not shifted.
@@ -64,4 +64,9 @@ func (l *shiftList) readPage(ctx context.Context) ([]api.ShiftedFlow, int, error
 		}
 	}
 	return shifted, l.top.Count, err
+}
+
+// getChangedSeconds returns the time that a slower flow has added, or a faster one has saved.
+func (s shift) getChangedSeconds() float64 {
+	return s.AddedSeconds * float64(cmp.Compare(s.Ratio, 1))
 }

@@ -6,9 +6,9 @@ import "flowdedup/internal/platform/model"
 type ShiftedFlow struct {
 	// Flow is the record with the most traces in the range.
 	Flow
-	// Percentile is the first of 50, 90 and 99 that has shifted. Ratio is its estimate in the range over that in the
+	// Percentile is the first of 50, 90, 99 and 99.9 that has shifted. Ratio is its estimate in the range over that in the
 	// baseline.
-	Percentile int     `json:"percentile"`
+	Percentile float64 `json:"percentile"`
 	Ratio      float64 `json:"ratio"`
 	// Duration and BaselineDuration cover all duration bands of the flow.
 	Duration         Histogram `json:"duration"`

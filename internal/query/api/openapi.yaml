@@ -1043,7 +1043,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Flow"}]
       required: [percentile, ratio, duration, baseline_duration]
       properties:
-        percentile: {type: integer, enum: [50, 90, 99]}
+        percentile: {type: number, enum: [50, 90, 99, 99.9]}
         ratio: {type: number, description: The percentile's estimate in the range over that in the baseline.}
         duration: {$ref: "#/components/schemas/Histogram"}
         baseline_duration: {$ref: "#/components/schemas/Histogram"}

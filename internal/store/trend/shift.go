@@ -27,8 +27,9 @@ type Durations struct{ Current, Baseline model.Histogram }
 
 // Shift is the change of a percentile. Ratio is its estimate in the range over that in the baseline.
 type Shift struct {
-	Percentile int
-	Ratio      float64
+	Percentile, Ratio float64
+	// AddedSeconds estimates the time that the traces of the range have taken beyond the baseline's mean.
+	AddedSeconds float64
 }
 
 // CanShowShift reports whether sampleCount durations in each range can be enough for a Shift.
@@ -37,21 +38,54 @@ func CanShowShift(sampleCount uint64) bool {
 	return low >= 1 && high <= int64(sampleCount)
 }
 
-// FindShift tests the median, then the 90th and then the 99th percentile.
+// FindShift returns the lowest percentile that has risen or, without one, the lowest that has fallen.
 func (d Durations) FindShift() (found Shift, isShifted bool) {
 	currentCount, baselineCount := d.Current.GetCount(), d.Baseline.GetCount()
 	if !CanShowShift(min(currentCount, baselineCount)) {
 		return Shift{}, false
 	}
-	for _, percentile := range [...]int{50, 90, 99} {
-		quantile := float64(percentile) / 100
-		current := estimateQuantile(d.Current, currentCount, quantile)
-		baseline := estimateQuantile(d.Baseline, baselineCount, quantile)
-		if current.exceeds(baseline) || baseline.exceeds(current) {
-			return Shift{Percentile: percentile, Ratio: float64(current.value) / float64(baseline.value)}, true
+	for _, percentile := range [...]float64{50, 90, 99, 99.9} {
+		current := estimateQuantile(d.Current, currentCount, percentile/100)
+		baseline := estimateQuantile(d.Baseline, baselineCount, percentile/100)
+		isSlower := current.exceeds(baseline) || percentile >= 99 && current.isFarAbove(baseline) &&
+			d.hasTailSurged(time.Duration(float64(current.value)/minRatio), currentCount, baselineCount)
+		if isSlower || !isShifted && baseline.exceeds(current) {
+			found, isShifted = Shift{Percentile: percentile, Ratio: float64(current.value) / float64(baseline.value)}, true
+		}
+		if isSlower {
+			break
 		}
 	}
-	return Shift{}, false
+	if isShifted {
+		found.AddedSeconds = sumSeconds(d.Current) - sumSeconds(d.Baseline)*float64(currentCount)/float64(baselineCount)
+	}
+	return found, isShifted
+}
+
+// hasTailSurged reports whether the share of the traces from threshold on has surged. Slow traces that have begun only
+// recently are too few to bound a percentile of the range, but their number is certain.
+func (d Durations) hasTailSurged(threshold time.Duration, currentCount, baselineCount uint64) bool {
+	current := Share{Count: countTail(d.Current, threshold), Total: currentCount}
+	return current.Count >= MinSurgeCount &&
+		current.HasSurged(Share{Count: countTail(d.Baseline, threshold), Total: baselineCount})
+}
+
+// countTail sums the bins that end after threshold.
+func countTail(histogram model.Histogram, threshold time.Duration) (count uint64) {
+	for _, bin := range histogram {
+		if _, to := bin.Index.GetBounds(); to > threshold {
+			count += bin.Count
+		}
+	}
+	return count
+}
+
+func sumSeconds(histogram model.Histogram) (seconds float64) {
+	for _, bin := range histogram {
+		from, to := bin.Index.GetBounds()
+		seconds += float64(bin.Count) * (from + (to-from)/2).Seconds()
+	}
+	return seconds
 }
 
 // getRankInterval returns the ranks among sampleCount samples that bound a quantile of the population. It assumes no
@@ -80,7 +114,10 @@ func estimateQuantile(histogram model.Histogram, sampleCount uint64, quantile fl
 	return estimate
 }
 
+func (e quantileEstimate) isFarAbove(other quantileEstimate) bool {
+	return e.value-other.value >= minShift && float64(e.value) >= minRatio*float64(other.value)
+}
+
 func (e quantileEstimate) exceeds(other quantileEstimate) bool {
-	return e.value-other.value >= minShift && float64(e.value) >= minRatio*float64(other.value) &&
-		float64(e.low) >= minCertainRatio*float64(other.high)
+	return e.isFarAbove(other) && float64(e.low) >= minCertainRatio*float64(other.high)
 }

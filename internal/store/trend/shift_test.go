@@ -51,7 +51,7 @@ func TestShiftsOfTheMedianAndOfTheTailAreFound(t *testing.T) {
 	}
 	comparison.Current.Merge(drawHistogram(random, 200, 10*median, spread))
 	found, _ := comparison.FindShift()
-	require.Equal(t, 90, found.Percentile)
+	require.EqualValues(t, 90, found.Percentile)
 }
 
 func TestThreePercentOfSlowTracesShiftThe99thPercentile(t *testing.T) {
@@ -63,7 +63,7 @@ func TestThreePercentOfSlowTracesShiftThe99thPercentile(t *testing.T) {
 		}
 		comparison.Current.Merge(drawHistogram(random, count*3/100, 20*median, spread))
 		found, _ := comparison.FindShift()
-		require.Equal(t, 99, found.Percentile, "%d traces", count)
+		require.EqualValues(t, 99, found.Percentile, "%d traces", count)
 		require.Greater(t, found.Ratio, 5.0)
 	}
 }
@@ -78,5 +78,24 @@ func TestLargeSamplesOfOneDistributionHaveNoShift(t *testing.T) {
 		}
 		found, isShifted := comparison.FindShift()
 		require.False(t, isShifted, "%v with a spread of %v", found, spread)
+	}
+}
+
+// Two minutes of a route with 12 requests a second are a small part of a range, whose baseline has some outliers.
+func TestRecentSlowTracesAreFoundInALongRange(t *testing.T) {
+	const median, spread, tracesPerMinute = 15 * time.Millisecond, 0.3, 720
+	random := rand.New(rand.NewPCG(13, 14))
+	for _, minuteCount := range []int{11, 15, 20} {
+		comparison := Durations{
+			Current:  drawHistogram(random, minuteCount*tracesPerMinute, median, spread),
+			Baseline: drawHistogram(random, 30*tracesPerMinute, median, spread),
+		}
+		comparison.Baseline.Merge(drawHistogram(random, 400, 6*median, spread))
+		comparison.Current.Merge(drawHistogram(random, 2*tracesPerMinute*3/100, 900*time.Millisecond, 0.1))
+		found, isShifted := comparison.FindShift()
+		require.True(t, isShifted, "%d minutes", minuteCount)
+		require.InDelta(t, 99.9, found.Percentile, 0.01)
+		require.Greater(t, found.Ratio, 4.0)
+		require.Greater(t, found.AddedSeconds, 10.0)
 	}
 }
