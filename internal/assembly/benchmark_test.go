@@ -2,7 +2,6 @@ package assembly
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/assembly/checkpoint"
+	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
@@ -110,23 +110,12 @@ func startStore(t testing.TB, settings model.Settings, disk vfs.FS, directory st
 	return store
 }
 
-// benchmarkSource names each label like newPeriodicLoad.
-type benchmarkSource struct{ testCluster }
-
-func (s *benchmarkSource) VisitNames(
-	_ context.Context, spans []stream.SpanLocation, _ *model.IdentityRules, visit func(int, []byte, []byte),
-) error {
-	for index, span := range spans {
-		visit(index, fmt.Append(nil, span.Label%1400), []byte("operation"))
-	}
-	return nil
-}
-
 // benchmarkNode runs engines and combines their reports on one goroutine.
 type benchmarkNode struct {
 	load       *periodicLoad
 	partitions []*partition
 	work       workspace
+	reporters  []*reporter
 	elapsed    time.Duration
 }
 
@@ -139,6 +128,11 @@ func newBenchmarkNode(b *testing.B, config loadConfig) *benchmarkNode {
 			settings: node.load.settings, hashSeed: uint64(id), partition: model.Partition(id), store: store,
 		})
 		node.partitions = append(node.partitions, &partition{id: model.Partition(id), engine: e})
+	}
+	source := &testCluster{state: &state.State{Settings: node.load.settings}}
+	for shard := range model.Shard(node.load.settings.ShardCount) {
+		service := &Service{settings: node.load.settings, config: Config{View: source}}
+		node.reporters = append(node.reporters, newReporter(service, shard, nil))
 	}
 	return node
 }
@@ -155,12 +149,15 @@ func (n *benchmarkNode) runEpoch(b *testing.B) {
 		plan.outputs = append(plan.outputs, outputs...)
 	}
 	for shard := 0; shard < n.load.settings.ShardCount && len(plan.outputs) > 0; shard++ {
-		source := &benchmarkSource{testCluster{state: &state.State{Settings: n.load.settings}}}
-		service := &Service{settings: n.load.settings, config: Config{View: source, Indexes: source}}
-		combiner := reporter{Service: service, shard: model.Shard(shard)}
-		_, err := combiner.buildReport(b.Context(), plan)
-		require.NoError(b, err)
-		combiner.traffic.ConfirmNames()
+		r := n.reporters[shard]
+		r.traffic.BeginReport(n.work.series)
+		report, _ := r.buildReport(plan)
+		reply := model.TrafficNumbers{Numbering: report.Traffic.Numbering}
+		for fields := (traffic.Decoder{Data: report.Traffic.Declarations}); len(fields.Data) > 0; fields.ReadDeclaration() {
+			reply.Numbering.Count++
+			reply.Numbers = append(reply.Numbers, uint32(reply.Numbering.Count))
+		}
+		require.NoError(b, r.traffic.SetNumbers(&reply))
 	}
 	n.elapsed += getCPUTime(b) - started
 }
@@ -257,8 +254,7 @@ func BenchmarkClaims(b *testing.B) {
 	combiner := reporter{Service: &Service{settings: model.Settings{ShardCount: 1}, config: Config{View: source}}}
 	plan, claimCount := reportPlan{partitions: []*partition{{}}, outputs: []*intervalOutput{output}}, 0
 	for b.Loop() {
-		report, err := combiner.buildReport(b.Context(), plan)
-		require.NoError(b, err)
+		report, _ := combiner.buildReport(plan)
 		claimCount += len(report.Claims)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(claimCount), "ns/claim")

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
@@ -46,8 +45,8 @@ type testCluster struct {
 	cursors [][]model.Time
 	// applied holds each shard's reports with content.
 	applied [][]*model.Report
-	// seriesShards has the shard that has applied the names of each series.
-	seriesShards map[traffic.Key]model.Shard
+	// counters has the traffic counters of each shard.
+	counters []testCounters
 	// reads holds the partitions of each call of ReadIndexes.
 	reads       [][]model.Partition
 	submitCount int
@@ -74,7 +73,7 @@ func runCluster(t *testing.T, h *history, runTest func(t *testing.T, c *testClus
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, history: h, expected: h.computeExpectation(), world: simhost.NewWorld(1),
-			nodes: map[model.NodeID]testNode{}, seriesShards: map[traffic.Key]model.Shard{},
+			nodes: map[model.NodeID]testNode{}, counters: make([]testCounters, h.settings.ShardCount),
 			changed: make(chan struct{}), applied: make([][]*model.Report, h.settings.ShardCount),
 			state: &state.State{
 				FormatVersion: model.LatestFormatVersion, Version6From: h.version6From,
@@ -294,35 +293,37 @@ func (c *testCluster) ListServices(
 	}), nil
 }
 
-func (c *testCluster) SubmitReport(_ context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
+func (c *testCluster) SubmitReport(
+	_ context.Context, shard model.Shard, report *model.Report,
+) (result model.ReportResult, _ error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if slices.Contains(c.downShards, shard) {
-		return nil, errors.New("shard is down")
+		return result, errors.New("shard is down")
 	}
 	stored := c.cursors[shard]
 	isNext := !slices.ContainsFunc(report.Partitions,
 		func(id model.Partition) bool { return stored[id] != report.Range.From })
 	if isNext && !report.IsEmpty() {
 		c.checkReport(shard, report)
-		c.applied[shard] = append(c.applied[shard], report)
+		applied := *report
+		applied.Traffic, result.Traffic = c.applyTraffic(shard, &report.Traffic)
+		c.applied[shard] = append(c.applied[shard], &applied)
 	}
-	var cursors []model.Time
 	for _, id := range report.Partitions {
 		if isNext || report.IsEmpty() && report.Range.Contains(stored[id]) {
 			stored[id] = report.Range.To
 		}
-		cursors = append(cursors, stored[id])
+		result.Cursors = append(result.Cursors, stored[id])
 	}
 	if c.submitCount++; c.losesReplies && c.submitCount%2 == 0 {
-		return nil, errors.New("reply was lost")
+		return model.ReportResult{}, errors.New("reply was lost")
 	}
-	return cursors, nil
+	return result, nil
 }
 
 func (c *testCluster) checkReport(shard model.Shard, report *model.Report) {
 	assert.Equal(c.t, c.history.settings.GetInterval(report.Range.From), report.Range)
-	c.checkTraffic(shard, report)
 	seen := map[model.Fingerprint]bool{}
 	for _, claim := range report.Claims {
 		assert.Equal(c.t, shard, claim.Fingerprint.GetShard(c.history.settings.ShardCount))

@@ -35,8 +35,11 @@ type reporter struct {
 	shard model.Shard
 	// buildSlots is shared by the reporters of all shards.
 	buildSlots *semaphore.Weighted
-	// traffic is that of the last report.
-	traffic traffic.Combiner
+	traffic    traffic.Combiner
+}
+
+func newReporter(service *Service, shard model.Shard, buildSlots *semaphore.Weighted) *reporter {
+	return &reporter{Service: service, shard: shard, buildSlots: buildSlots, traffic: traffic.Combiner{Shard: shard}}
 }
 
 // reportPlan is the input of one report. outputs has an element for each partition, nil if the
@@ -88,29 +91,57 @@ func (r *reporter) planReport() reportPlan {
 
 // sendReport submits the report for plan and records the cursors in the reply.
 func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
+	if err := r.beginTraffic(ctx); err != nil {
+		return err
+	}
 	if err := r.buildSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	// Building has no timeout, which would discard its progress. Its reads retry by themselves.
-	report, err := r.buildReport(ctx, plan)
+	report, late := r.buildReport(plan)
 	r.buildSlots.Release(1)
+	var err error
+	// The listing has no timeout, which would discard its progress. Its reads retry by themselves.
+	report.Late, err = r.listLateCounts(ctx, late, plan.timeRange.From)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	cursors, err := r.config.Registry.SubmitReport(ctx, r.shard, report)
-	if err != nil {
+	result, err := r.config.Registry.SubmitReport(ctx, r.shard, report)
+	if err == nil && result.Traffic != nil {
+		err = r.traffic.SetNumbers(result.Traffic)
+	}
+	if err != nil || result.Traffic != nil && result.Traffic.IsStale {
 		return err
 	}
+	return r.recordCursors(plan, report, result.Cursors)
+}
+
+// beginTraffic starts the traffic of a report, and asks the shard for the numbers that it can already give.
+func (r *reporter) beginTraffic(ctx context.Context) error {
+	r.mutex.Lock()
+	series := r.series
+	r.mutex.Unlock()
+	r.traffic.BeginReport(series)
+	for query := r.traffic.BuildQuery(series); query != nil; query = r.traffic.BuildQuery(series) {
+		reply, err := r.config.Registry.QueryTraffic(ctx, r.shard, query)
+		if err == nil {
+			err = r.traffic.SetNumbers(reply)
+		}
+		if err != nil || !reply.IsStale {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordCursors takes the shard's reply to report, which was built for plan.
+func (r *reporter) recordCursors(plan reportPlan, report *model.Report, cursors []model.Time) error {
 	if len(cursors) != len(report.Partitions) {
 		return fmt.Errorf("the reply has %d cursors for %d partitions", len(cursors), len(report.Partitions))
 	}
 	if !slices.ContainsFunc(cursors, func(cursor model.Time) bool { return cursor != report.Range.From }) {
 		return errors.New("the shard changed no cursor")
-	}
-	if slices.Min(cursors) >= report.Range.To {
-		r.traffic.ConfirmNames()
 	}
 	r.metrics.reports.Inc()
 	r.metrics.claims.Add(float64(len(report.Claims)))
@@ -127,13 +158,12 @@ func (r *reporter) sendReport(ctx context.Context, plan reportPlan) error {
 	return nil
 }
 
-// buildReport combines the outputs of a prefix of plan.partitions.
-func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Report, error) {
+// buildReport combines the outputs of a prefix of plan.partitions. It returns the late counts apart, without names.
+func (r *reporter) buildReport(plan reportPlan) (*model.Report, map[summary.ServiceHash]*lateService) {
 	report := &model.Report{Range: plan.timeRange}
 	claims := claimSets.Get().(*claimSet)
 	defer claimSets.Put(claims)
 	late := map[summary.ServiceHash]*lateService{}
-	r.traffic = traffic.Combiner{Shard: r.shard, From: plan.timeRange.From}
 	for index, p := range plan.partitions {
 		if len(claims.flows)+len(late) >= maxReportEntries {
 			break
@@ -160,13 +190,8 @@ func (r *reporter) buildReport(ctx context.Context, plan reportPlan) (*model.Rep
 		}
 		r.mergeLateServices(late, p.id, output)
 	}
-	report.Claims = claims.takeClaims()
-	var err error
-	report.Traffic, err = r.traffic.BuildReport(ctx, r.readSpanNames, r.config.Gate.YieldToRequests)
-	if err == nil {
-		report.Late, err = r.listLateCounts(ctx, late)
-	}
-	return report, err
+	report.Claims, report.Traffic = claims.takeClaims(), r.traffic.BuildReport(r.config.Gate.YieldToRequests)
+	return report, late
 }
 
 // mergeLateServices adds the shard's part of output to totals, without modifying or referencing output. All owners of

@@ -115,7 +115,7 @@ func (s *scheduler) startSteps(ctx context.Context, state *state.State) {
 			continue
 		}
 		first := findContentEpoch(state, nextEpoch, limit)
-		s.series = s.series.GetSuccessor(s.settings.GetEpochStart(state.Frontier))
+		s.series = s.series.GetSuccessor(s.settings.GetEpochStart(first))
 		next := &step{
 			Service: s.Service, state: state, series: s.series, partitions: group, start: nextEpoch, first: first, last: limit,
 		}

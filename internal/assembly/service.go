@@ -23,10 +23,10 @@ import (
 
 // ReportSink delivers reports to the registry.
 type ReportSink interface {
-	// SubmitReport returns the cursor in shard of each of report.Partitions afterwards. A report with
-	// content applies only if all of those cursors equal report.Range.From. An empty report advances
-	// each cursor that is in report.Range.
-	SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) (cursors []model.Time, err error)
+	// SubmitReport applies a report with content only if the cursors in shard of all its partitions equal
+	// report.Range.From. An empty report advances each cursor that is in report.Range.
+	SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) (model.ReportResult, error)
+	QueryTraffic(ctx context.Context, shard model.Shard, query *model.TrafficQuery) (*model.TrafficNumbers, error)
 }
 
 // Config holds the dependencies of a Service.
@@ -101,7 +101,7 @@ func New(config Config) (*Service, error) {
 		maxOutputSize:   defaultMaxOutputSize,
 		schedulerWakeup: notify.NewSignal(),
 	}
-	startedAt := settings.GetEpochStart(config.View.GetState().Frontier)
+	startedAt := config.View.GetState().Reported
 	s.series = traffic.NewTable(settings.ShardCount, getSeriesLimit(config.MemoryBudget), startedAt)
 	var err error
 	if s.checkpoints, err = checkpoint.Open(checkpoint.Config{
@@ -123,7 +123,7 @@ func (s *Service) Run(ctx context.Context) error {
 	buildSlots := semaphore.NewWeighted(int64(max(s.config.Gate.GetCoreCount()/coresPerReportBuild, 1)))
 	tasks.Go(func() { s.checkpoints.Run(ctx) })
 	for shard := range s.settings.ShardCount {
-		tasks.Go(func() { (&reporter{Service: s, shard: model.Shard(shard), buildSlots: buildSlots}).run(ctx) })
+		tasks.Go(func() { newReporter(s, model.Shard(shard), buildSlots).run(ctx) })
 	}
 	(&scheduler{Service: s}).run(ctx)
 	tasks.Wait()

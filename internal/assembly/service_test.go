@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
@@ -83,12 +82,6 @@ func collectReports(t *testing.T, h *history, stride time.Duration, movesPartiti
 		}
 		c.finish()
 		reports = c.applied
-		for _, report := range slices.Concat(reports...) {
-			// The order of the series, and the reports that repeat their names, depend on the node.
-			totals := intervalTotals{Traffic: map[traffic.Key]trafficTotal{}}
-			totals.addTraffic(report.Traffic.Counts)
-			report.Traffic = model.TrafficReport{Counts: fmt.Append(nil, totals.Traffic)}
-		}
 	})
 	return reports
 }

@@ -8,16 +8,12 @@ import (
 	"flowdedup/internal/stream"
 )
 
-// IndexSource reads epoch indexes and names, with the contracts of the methods of stream.Service.
+// IndexSource reads epoch indexes, with the contracts of the methods of stream.Service.
 type IndexSource interface {
 	ReadIndexes(ctx context.Context, first, last model.Epoch, partitions []model.Partition) (Indexes, error)
 	ListServices(
 		ctx context.Context, id model.StreamID, epoch model.Epoch, hashes []summary.ServiceHash,
 	) ([]summary.Service, error)
-	VisitNames(
-		ctx context.Context, spans []stream.SpanLocation, rules *model.IdentityRules,
-		visit func(index int, service, name []byte),
-	) error
 }
 
 // Indexes has the contracts of the methods of stream.Indexes.

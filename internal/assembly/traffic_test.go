@@ -2,6 +2,8 @@ package assembly
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -13,7 +15,6 @@ import (
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/stream"
 )
 
 // trafficTotal has the bins of a series. Package traffic tests the sums, which are rounded.
@@ -25,16 +26,18 @@ func newTestWorkspace(settings model.Settings) *workspace {
 
 func formatSpanName(label uint64) string { return fmt.Sprint("name-", label) }
 
+// addTraffic takes the counts of a result of applyTraffic.
 func (t *intervalTotals) addTraffic(encoded []byte) {
-	err := traffic.VisitCounts(encoded, func(key traffic.Key, counts *traffic.Counts) {
+	var added map[traffic.Key]trafficTotal
+	if len(encoded) > 0 && json.Unmarshal(encoded, &added) != nil {
+		panic("expected the JSON of applyTraffic")
+	}
+	for key, counts := range added {
 		total := t.Traffic[key]
-		for bin, count := range counts.Bins {
+		for bin, count := range counts {
 			total[bin] += count
 		}
 		t.Traffic[key] = total
-	})
-	if err != nil {
-		panic(err)
 	}
 }
 
@@ -77,7 +80,9 @@ func (t *intervalTotals) expectTrace(h *history, spans []summary.Span) {
 			if index >= 0 && span.IsEntry() {
 				edge := traffic.Series{Kind: traffic.Edge, Service: names[span.Service], Name: names[distinct[index].Service]}
 				if span.HasError() || distinct[index].HasError() {
-					edge.Class = summary.NewClass(0, summary.ErrorStatus)
+					total := t.Traffic[edge.GetKey()]
+					total[traffic.FailedBin]++
+					t.Traffic[edge.GetKey()] = total
 				}
 				t.expectSpan(edge, duration)
 				break
@@ -86,29 +91,107 @@ func (t *intervalTotals) expectTrace(h *history, spans []summary.Span) {
 	}
 }
 
-func (c *testCluster) VisitNames(
-	_ context.Context, spans []stream.SpanLocation, rules *model.IdentityRules, visit func(int, []byte, []byte),
-) error {
-	services, isRead := map[stream.SpanLocation]string{}, map[stream.SpanLocation]bool{}
-	for index, span := range spans {
-		if span.Position.Epoch < c.GetState().GetBodyWatermark() {
-			return stream.ErrReleased
-		}
-		if fragment := (stream.SpanLocation{TraceID: span.TraceID, Position: span.Position}); !isRead[fragment] {
-			isRead[fragment] = true
-			c.history.addServiceNames(services, fragment, rules)
-		}
-		if service, isFound := services[span]; isFound {
-			visit(index, []byte(service), []byte(formatSpanName(span.Label)))
-		}
-	}
-	return nil
+// testCounters has the numbered series of a shard.
+type testCounters struct {
+	numbers map[uint64]uint32
+	series  []traffic.Series
 }
 
-// addServiceNames adds the spans that one trace has in one request to services.
-func (h *history) addServiceNames(
-	services map[stream.SpanLocation]string, fragment stream.SpanLocation, rules *model.IdentityRules,
-) {
+// soughtSpan has the label zero if any span of the service is sufficient.
+type soughtSpan struct {
+	service summary.ServiceHash
+	label   uint64
+}
+
+func (c *testCluster) QueryTraffic(
+	_ context.Context, shard model.Shard, query *model.TrafficQuery,
+) (*model.TrafficNumbers, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.Contains(c.downShards, shard) {
+		return nil, errors.New("shard is down")
+	}
+	known := &c.counters[shard]
+	reply := &model.TrafficNumbers{Numbering: model.TrafficNumbering{Count: len(known.series)}}
+	for _, hash := range query.Hashes {
+		reply.Numbers = append(reply.Numbers, known.numbers[hash])
+	}
+	for _, series := range known.series {
+		if len(query.Services) > 0 && slices.Contains(query.Services, uint64(summary.NewService(series.Service).Hash)) {
+			reply.ServiceNames = append(reply.ServiceNames, series.Service)
+		}
+	}
+	return reply, nil
+}
+
+// applyTraffic returns the bins of each series of report as JSON, which does not depend on the node, and the reply.
+func (c *testCluster) applyTraffic(
+	shard model.Shard, report *model.TrafficReport,
+) (applied model.TrafficReport, reply *model.TrafficNumbers) {
+	if len(report.Counts) == 0 {
+		return applied, nil
+	}
+	known, examples := &c.counters[shard], map[traffic.Example]map[soughtSpan]string{}
+	series, reply := slices.Clone(known.series[:report.Numbering.Count]), &model.TrafficNumbers{}
+	if known.numbers == nil {
+		known.numbers = map[uint64]uint32{}
+	}
+	for fields := (traffic.Decoder{Data: report.Declarations}); len(fields.Data) > 0; {
+		declaration := fields.ReadDeclaration()
+		if known.numbers[declaration.GetHash()] == 0 {
+			isOwn := uint64(declaration.Service)%uint64(len(c.counters)) == uint64(shard)
+			assert.True(c.t, isOwn || declaration.Service == traffic.OtherServices)
+			known.series = append(known.series, c.describeSeries(&declaration, examples))
+			known.numbers[declaration.GetHash()] = uint32(len(known.series))
+		}
+		number := known.numbers[declaration.GetHash()]
+		series, reply.Numbers = append(series, known.series[number-1]), append(reply.Numbers, number)
+	}
+	totals := map[traffic.Key]trafficTotal{}
+	assert.NoError(c.t, traffic.VisitCounts(report.Counts, len(series), func(number int, counts *traffic.Counts) {
+		total := totals[series[number].GetKey()]
+		for bin, count := range counts.Bins {
+			total[bin] += count * uint32(counts.BinMask>>bin&1)
+		}
+		totals[series[number].GetKey()] = total
+	}))
+	applied.Counts, _ = json.Marshal(totals)
+	reply.Numbering.Count = len(known.series)
+	return applied, reply
+}
+
+// describeSeries requires that the example of declaration is retained and has its span. examples is a cache.
+func (c *testCluster) describeSeries(
+	declaration *traffic.Declaration, examples map[traffic.Example]map[soughtSpan]string,
+) traffic.Series {
+	example := declaration.Example
+	assert.GreaterOrEqual(c.t, example.Position.Epoch, c.state.GetBodyWatermark())
+	if examples[example] == nil {
+		examples[example] = c.history.listServiceNames(example)
+	}
+	sought := soughtSpan{declaration.Service, declaration.Subject}
+	if declaration.Kind == traffic.Edge {
+		sought = soughtSpan{service: summary.ServiceHash(declaration.Subject)}
+	} else if declaration.Subject == traffic.OverflowSubject {
+		sought.label = 0
+	}
+	name, isFound := examples[example][sought]
+	assert.True(c.t, isFound || declaration.Service == traffic.OtherServices, "the example lacks %v", declaration.ID)
+	series := traffic.Series{Kind: declaration.Kind, Class: declaration.Class, Service: name, Name: formatSpanName(sought.label)}
+	if declaration.Kind == traffic.Edge {
+		series.Name = name
+		for service := range c.history.services {
+			if service.Hash == declaration.Service {
+				series.Service = service.Name
+			}
+		}
+	}
+	return series
+}
+
+// listServiceNames returns the service of each span that one trace has in one request.
+func (h *history) listServiceNames(fragment traffic.Example) map[soughtSpan]string {
+	services, rules := map[soughtSpan]string{}, h.identity.GetRules(fragment.RulesFrom)
 	first := sort.Search(len(h.deliveries), func(index int) bool {
 		position := h.deliveries[index].position
 		return position.Epoch > fragment.Position.Epoch ||
@@ -119,34 +202,23 @@ func (h *history) addServiceNames(
 			break
 		}
 		for index := 0; index < len(d.spans) && d.id == fragment.TraceID && d.position == fragment.Position; index++ {
-			span := fragment
-			span.Service, span.Label = summary.NewService(d.service).Hash, d.spans[index].Label
+			span := soughtSpan{summary.NewService(d.service).Hash, d.spans[index].Label}
 			if rules != h.identity.GetEpochRules(h.settings, d.position.Epoch).Current {
-				span.Label = d.spans[index].PreviousLabel
+				span.label = d.spans[index].PreviousLabel
 			}
 			services[span] = d.service
-			span.Label = 0
+			span.label = 0
 			services[span] = d.service
 		}
 	}
-}
-
-// checkTraffic requires that the shard has, or gets, the names of each series of report.
-func (c *testCluster) checkTraffic(shard model.Shard, report *model.Report) {
-	assert.NoError(c.t, traffic.VisitSeries(report.Traffic.Series, func(series traffic.Series) {
-		c.seriesShards[series.GetKey()] = shard
-	}))
-	assert.NoError(c.t, traffic.VisitCounts(report.Traffic.Counts, func(key traffic.Key, _ *traffic.Counts) {
-		namedShard, isNamed := c.seriesShards[key]
-		assert.True(c.t, isNamed && namedShard == shard, "series %x has no names on shard %d", key, shard)
-	}))
+	return services
 }
 
 func TestLateServicesHaveTheNamesOfTheirTraffic(t *testing.T) {
 	h, id := newHistory(newTestSettings()), newTraceID(1)
 	h.addRoot(id, h.settings.Origin)
-	h.addRoot(id, h.settings.Origin.Add(h.settings.Window))
-	h.deliveries[1].service = "slow"
+	h.addRoot(id, h.settings.Origin.Add(h.settings.Window+h.settings.ReportInterval))
+	h.deliveries[0].service, h.deliveries[1].service = "slow", "slow"
 	h.buildIndexes()
 	runCluster(t, h, func(t *testing.T, c *testCluster) {
 		c.startNode("a", defaultMaxOutputSize)

@@ -43,7 +43,7 @@ type subscription struct {
 }
 
 func (s *subscription) isNeeded() bool {
-	return s.from < s.to && !s.call.isFull() && (s.call.consumer == nil || s.call.consumer.needsFragments(s.from, s.to))
+	return s.from < s.to && !s.call.isFull()
 }
 
 // listOrdinals returns the distinct ordinals of the subscriptions, in ascending order.

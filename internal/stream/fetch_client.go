@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -110,12 +109,10 @@ func (s *Service) runFragmentRead(ctx context.Context, read *fragmentRead) error
 
 type pendingFragment struct {
 	key fragmentKey
-	// result is nil until a holder has answered. A read of names has a subject, and no table.
+	// result is nil until a holder has answered.
 	result, table *[]byte
-	subject       uint64
 }
 
-// comparePending makes the names of one fragment adjacent.
 func comparePending(a, b pendingFragment) int {
 	if order := comparePosition(&a.key, &b.key); order != 0 {
 		return order
@@ -129,12 +126,10 @@ type fragmentRead struct {
 	maxSize       int
 	fragmentCount int
 	lastStreamID  model.StreamID
-	// nameRules, unless nil, selects readNamesMethod.
-	nameRules   *model.IdentityRules
-	isForClient bool
-	isCompact   bool
-	isTooLarge  atomic.Bool
-	holders     holderComparison
+	isForClient   bool
+	isCompact     bool
+	isTooLarge    atomic.Bool
+	holders       holderComparison
 
 	mutex   sync.Mutex
 	buffers [][]byte
@@ -230,9 +225,7 @@ func (r *fragmentRead) readFragments(
 	tableStart := len(data) - min(max(response.TableSize, 0), len(data))
 	err = visitFragments(data[:tableStart], len(fragments), func(index int, fragment []byte) {
 		*fragments[index].result = fragment
-		if r.nameRules == nil {
-			*fragments[index].table = data[tableStart:]
-		}
+		*fragments[index].table = data[tableStart:]
 	})
 	return response.IsPartial, err
 }
@@ -240,20 +233,12 @@ func (r *fragmentRead) readFragments(
 func (r *fragmentRead) requestFragments(
 	ctx context.Context, peer transport.Peer, fragments []pendingFragment, maxSize int,
 ) (*extractResponse, error) {
-	keys := bufferpool.Get(len(fragments) * (fragmentKeySize + subjectSize))[:0]
+	keys := bufferpool.Get(len(fragments) * fragmentKeySize)[:0]
 	defer bufferpool.Put(keys)
 	for index := range fragments {
 		keys = appendFragmentKey(keys, &fragments[index].key)
 	}
-	if r.nameRules == nil {
-		request := &extractRequest{MaxSize: maxSize, IsForClient: r.isForClient, IsCompact: r.isCompact}
-		request.Parts = [][]byte{keys}
-		return extractMethod.Call(ctx, r.transport, peer, request)
-	}
-	for index := range fragments {
-		keys = binary.LittleEndian.AppendUint64(keys, fragments[index].subject)
-	}
-	request := &readNamesRequest{Rules: *r.nameRules}
+	request := &extractRequest{MaxSize: maxSize, IsForClient: r.isForClient, IsCompact: r.isCompact}
 	request.Parts = [][]byte{keys}
-	return readNamesMethod.Call(ctx, r.transport, peer, request)
+	return extractMethod.Call(ctx, r.transport, peer, request)
 }

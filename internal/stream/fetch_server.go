@@ -28,15 +28,7 @@ const (
 	responsePartSize = 256 << 10
 )
 
-// fragmentConsumer uses fragments on their holder. Its arguments are indexes in extractCall.keys.
-type fragmentConsumer interface {
-	// needsFragments is false if none of the keys in [from, to) has to be read any longer.
-	needsFragments(from, to int) bool
-	// consumeFragment is not called concurrently.
-	consumeFragment(index int, fragment []byte)
-}
-
-// extractCall is one call of extractMethod or readNamesMethod.
+// extractCall is one call of extractMethod.
 type extractCall struct {
 	keys        []fragmentKey
 	isCompact   bool
@@ -49,8 +41,6 @@ type extractCall struct {
 	// hasOmittedKeys is true if there was no time to subscribe to all keys.
 	hasOmittedKeys bool
 
-	// consumer, unless nil, gets each fragment instead of parts.
-	consumer fragmentConsumer
 	// table has the entries of the compact fragments.
 	table compact.Table
 
@@ -64,10 +54,7 @@ type extractCall struct {
 func (c *extractCall) addFragment(index int, fragment []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.consumer != nil {
-		c.consumer.consumeFragment(index, fragment)
-		c.size += fragmentHeaderSize + len(fragment)
-	} else if c.size < c.sizeLimit {
+	if c.size < c.sizeLimit {
 		size, last := fragmentHeaderSize+len(fragment), len(c.parts)-1
 		if last < 0 || cap(c.parts[last])-len(c.parts[last]) < size {
 			c.parts, last = append(c.parts, bufferpool.Get(max(size, responsePartSize))[:0]), last+1

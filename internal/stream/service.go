@@ -98,7 +98,6 @@ type Service struct {
 	derivations  singleflight.Group
 	extractions  *extractionQueue
 	dictionaries otlp.Dictionaries
-	names        atomic.Pointer[nameCache]
 	// serviceListings and listingSlot belong to handleListServices.
 	serviceListings singleflight.Group
 	listingSlot     chan struct{}
@@ -143,7 +142,6 @@ func New(config Config) (*Service, error) {
 	relayRunsMethod.Handle(config.Transport, s.handleRelayRuns)
 	listServicesMethod.Handle(config.Transport, s.handleListServices)
 	extractMethod.Handle(config.Transport, s.handleExtract)
-	readNamesMethod.Handle(config.Transport, s.handleReadNames)
 	copyMethod.Handle(config.Transport, s.handleCopy)
 	return s, nil
 }

@@ -7,10 +7,10 @@ import (
 )
 
 // IterateDistinctSpans follows Compute for the same spans. It yields the index of each span that is no copy of an
-// earlier one, and its caller or nil. Only a server or consumer span has a caller: the first client or producer span
+// earlier one, and that of its caller or -1. Only a server or consumer span has a caller: the first client or producer span
 // that shares its ID or, without one, that has its parent's ID.
-func (h *Hasher) IterateDistinctSpans(spans []summary.Span) iter.Seq2[int32, *summary.Span] {
-	return func(yield func(int32, *summary.Span) bool) {
+func (h *Hasher) IterateDistinctSpans(spans []summary.Span) iter.Seq2[int32, int32] {
+	return func(yield func(int32, int32) bool) {
 		exits := h.findSharedExits(spans)
 		for index := range len(h.nodes) - firstSpanNode + len(h.sharers) {
 			var spanIndex int32
@@ -19,7 +19,7 @@ func (h *Hasher) IterateDistinctSpans(spans []summary.Span) iter.Seq2[int32, *su
 			} else {
 				spanIndex = h.nodes[firstSpanNode+index].firstSpan
 			}
-			var caller *summary.Span
+			caller := int32(-1)
 			if spans[spanIndex].IsEntry() {
 				caller = h.findCaller(spans, &spans[spanIndex], exits)
 			}
@@ -46,16 +46,16 @@ func (h *Hasher) findSharedExits(spans []summary.Span) (exits map[uint64]int32) 
 	return exits
 }
 
-func (h *Hasher) findCaller(spans []summary.Span, entry *summary.Span, exits map[uint64]int32) *summary.Span {
+func (h *Hasher) findCaller(spans []summary.Span, entry *summary.Span, exits map[uint64]int32) int32 {
 	if exits != nil {
 		for _, id := range [...]uint64{entry.ID, entry.ParentID} {
 			if index, isShared := exits[id]; isShared {
-				return &spans[index]
+				return index
 			}
 		}
 	}
 	if parent := *h.findSlot(entry.ParentID); parent != 0 && spans[h.nodes[parent].firstSpan].IsExit() {
-		return &spans[h.nodes[parent].firstSpan]
+		return h.nodes[parent].firstSpan
 	}
-	return nil
+	return -1
 }

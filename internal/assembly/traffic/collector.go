@@ -44,60 +44,66 @@ type Samples struct {
 	samples []sample
 	// shardStarts has the index of each shard's first sample, and then the end.
 	shardStarts []int32
-	// neededRead is the number of the table's read after which the series have their names.
-	neededRead int64
 }
 
 // GetMemorySize returns the bytes that s references, without the table.
 func (s *Samples) GetMemorySize() int { return 8*len(s.samples) + 4*len(s.shardStarts) }
 
-// lookup is a span and, after flushLookups, its series.
+// lookup is a span whose series has not been found yet.
 type lookup struct {
-	id       seriesID
+	id       ID
 	hash     uint64
 	duration model.SpanDuration
 	origin   int32
-	reference
-	isMiss bool
+	// minBin is zero or FailedBin.
+	minBin uint32
 }
 
 // Collector turns spans into Samples. It keeps its buffers, and is not safe for concurrent use.
 type Collector struct {
 	table  *Table
+	epoch  model.Epoch
 	locate func(origin int32) Example
 
 	// slots is table.slots as of the last lookups. It is only prefetched.
 	slots       []slot
 	lookups     [lookupBatchSize]lookup
 	lookupCount int
-	samples     []openSample
-	neededRead  int64
+	// found is parallel to lookups.
+	found   [lookupBatchSize]slot
+	samples []openSample
 	// recent is a direct-mapped cache of the samples that are not in samples yet. It combines frequent spans.
 	recent [1 << recentSampleBits]openSample
 }
 
-// Begin sets the table for the following spans. locate gets their origins, until the next TakeSamples.
-func (c *Collector) Begin(table *Table, locate func(origin int32) Example) {
-	c.table, c.locate = table, locate
+// Begin must follow TakeSamples, or be the first call. locate returns the example for the origin of a span, which has
+// arrived in epoch or later. It is called up to the next TakeSamples.
+func (c *Collector) Begin(table *Table, epoch model.Epoch, locate func(origin int32) Example) {
+	if table != c.table {
+		c.slots = nil
+	}
+	c.table, c.epoch, c.locate = table, epoch, locate
 }
 
 // AddSpan counts span in a series of kind Operation or LateOperation.
 func (c *Collector) AddSpan(kind Kind, span *summary.Span, origin int32) {
 	added := c.addLookup()
-	added.id = seriesID{subject: span.Label, service: span.Service, kind: kind, class: span.Class}
-	added.duration, added.origin = span.Duration, origin
+	added.id = ID{Subject: span.Label, Service: span.Service, Kind: kind, Class: span.Class}
+	added.duration, added.origin, added.minBin = span.Duration, origin, 0
 	c.startLookup(added)
 }
 
-// AddEdge counts a call. Both spans must be passed to AddSpan too.
-func (c *Collector) AddEdge(client, server *summary.Span) {
+// AddEdge counts a call. server must be passed to AddSpan too.
+func (c *Collector) AddEdge(client, server *summary.Span, clientOrigin int32) {
 	added := c.addLookup()
-	added.id = seriesID{subject: uint64(client.Service), service: server.Service, kind: Edge}
-	if client.HasError() || server.HasError() {
-		added.id.class = summary.NewClass(0, summary.ErrorStatus)
-	}
-	added.duration = server.Duration
+	added.id = ID{Subject: uint64(client.Service), Service: server.Service, Kind: Edge}
+	added.duration, added.origin, added.minBin = server.Duration, clientOrigin, 0
 	c.startLookup(added)
+	if client.HasError() || server.HasError() {
+		failure := *added
+		failure.duration, failure.minBin = model.NewSpanDuration(model.NoDuration), FailedBin
+		*c.addLookup() = failure
+	}
 }
 
 func (c *Collector) addLookup() *lookup {
@@ -110,45 +116,39 @@ func (c *Collector) addLookup() *lookup {
 
 // startLookup lets the cache miss overlap with the caller's work.
 func (c *Collector) startLookup(added *lookup) {
-	added.hash = added.id.getHash()
+	added.hash = added.id.GetHash()
 	if len(c.slots) > 0 {
 		prefetch.LoadValue(&c.slots[added.hash*c.table.seed>>32&uint64(len(c.slots)-1)].hash)
 	}
 }
 
 func (c *Collector) flushLookups() {
-	table, lookups, hasMisses := c.table, c.lookups[:c.lookupCount], false
+	table, lookups, areKnown := c.table, c.lookups[:c.lookupCount], true
 	table.mutex.RLock()
 	for index := range lookups {
-		found := table.findSlot(lookups[index].hash)
-		lookups[index].reference, lookups[index].isMiss = found.reference, !found.isNamed
-		hasMisses = hasMisses || !found.isNamed
+		c.found[index] = *table.findSlot(lookups[index].hash)
+		areKnown = areKnown && c.found[index].isKnown
 	}
 	c.slots, c.lookupCount = table.slots, 0
 	table.mutex.RUnlock()
-	if hasMisses {
-		c.resolveMisses(lookups)
+	if !areKnown {
+		c.addUnknownSeries(lookups)
 	}
 	c.addSamples(lookups)
 }
 
-// resolveMisses keeps the newest example of a series. The logs retain that as long as any of its samples is unreported.
-func (c *Collector) resolveMisses(lookups []lookup) {
+func (c *Collector) addUnknownSeries(lookups []lookup) {
 	table := c.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	c.neededRead = table.startedRead + 1
 	for index := range lookups {
-		if !lookups[index].isMiss {
-			continue
+		found := &c.found[index]
+		if !found.isKnown {
+			*found = *table.findOrAddSeries(lookups[index].id)
 		}
-		found := table.findOrAddSeries(lookups[index].id)
-		if lookups[index].reference = found.reference; !found.isNamed {
-			example := c.locate(lookups[index].origin)
-			example.setSeries(&table.shards[found.shard][found.index].seriesID)
-			if known, isKnown := table.examples[found.hash]; !isKnown || example.Position.Epoch > known.Position.Epoch {
-				table.examples[found.hash] = example
-			}
+		if !found.isKnown {
+			table.shards[found.shard].updateExample(found.index, c.epoch,
+				func() Example { return c.locate(lookups[index].origin) })
 		}
 	}
 }
@@ -157,9 +157,10 @@ func (c *Collector) addSamples(lookups []lookup) {
 	count := len(c.samples)
 	samples := slices.Grow(c.samples, len(lookups))[:count+len(lookups)]
 	for index := range lookups {
-		source := &lookups[index]
+		source, found := &lookups[index], &c.found[index]
 		nanoseconds := source.duration.GetNanoseconds()
-		key := uint32(source.shard)<<(indexBits+binBits) | source.index<<binBits | findBin(nanoseconds, source.id.kind)
+		bin := max(findBin(nanoseconds, source.id.Kind), source.minBin)
+		key := uint32(found.shard)<<(indexBits+binBits) | found.index<<binBits | bin
 		recent := &c.recent[key*0x9e3779b1>>(32-recentSampleBits)]
 		// isEvicted is all ones if the recent sample has another key or no room. A branch would be unpredictable.
 		isEvicted := uint32(-uint64(recent.key^key|(recent.count+1)>>countBits) >> 32)
@@ -195,7 +196,7 @@ func (c *Collector) TakeSamples() *Samples {
 		sorted[*end] = sample{fields: open.key<<countBits | open.count, seconds: open.seconds}
 		*end++
 	}
-	taken := &Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1], neededRead: c.neededRead}
-	c.samples, c.neededRead = c.samples[:0], 0
+	taken := &Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1]}
+	c.samples = c.samples[:0]
 	return taken
 }

@@ -1,112 +1,189 @@
 package traffic
 
 import (
-	"context"
+	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/prefetch"
 )
 
-// NameLifetime is the time, between the starts of reports, after which a node sends the names of a series again. A
-// shard may forget a series that has had no counts for longer.
-const NameLifetime = 10 * time.Minute
+// minQueryLength is the number of series whose declarations cost as much as a call that asks for their numbers.
+const minQueryLength = 64
 
 // countsBuffers holds *[]Counts whose capacity is zeroed.
 var countsBuffers = sync.Pool{New: func() any { return new([]Counts) }}
 
-// Combiner builds the traffic of one report. One goroutine at a time may use those of a shard.
+// Combiner builds the traffic of a node's reports to one shard. It is not safe for concurrent use.
 type Combiner struct {
 	Shard model.Shard
-	// From is the start of the report's interval.
-	From model.Time
-	// batches has the samples of each table. sentEntries has the indexes of its entries whose names are in the report.
-	batches     map[*Table][][]sample
-	sentEntries map[*Table][]uint32
-	// neededReads has the highest Samples.neededRead of each table.
-	neededReads map[*Table]int64
+	// numbering is that of the numbers in tables.
+	numbering model.TrafficNumbering
+	tables    []*numberedTable
+}
+
+// numberedTable is a Combiner's part of a Table.
+type numberedTable struct {
+	*Table
+	// numbers has one more than the shard's number of each entry, or zero.
+	numbers []uint32
+	batches [][]sample
+	// awaited has the indexes of the entries whose numbers the next reply has.
+	awaited []uint32
+}
+
+func (c *Combiner) getTable(table *Table) *numberedTable {
+	index := slices.IndexFunc(c.tables, func(known *numberedTable) bool { return known.Table == table })
+	if index < 0 {
+		index, c.tables = len(c.tables), append(c.tables, &numberedTable{Table: table})
+	}
+	return c.tables[index]
+}
+
+// listUnnumbered returns the indexes of the entries of shard that have no number.
+func (t *numberedTable) listUnnumbered(shard model.Shard) (indexes []uint32) {
+	t.mutex.RLock()
+	t.numbers = append(t.numbers, make([]uint32, len(t.shards[shard].entries)-len(t.numbers))...)
+	t.mutex.RUnlock()
+	for index, number := range t.numbers {
+		if number == 0 {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
+}
+
+// BeginReport discards the samples, and the numbers of all tables but current that the last report has not used.
+func (c *Combiner) BeginReport(current *Table) {
+	c.tables = slices.DeleteFunc(c.tables, func(t *numberedTable) bool { return t.Table != current && len(t.batches) == 0 })
+	for _, table := range c.tables {
+		table.batches, table.awaited = nil, nil
+	}
+}
+
+// BuildQuery follows BeginReport. It asks for the numbers that other nodes have obtained for the series of table, which
+// then need no declaration. It returns nil if that saves nothing.
+func (c *Combiner) BuildQuery(table *Table) *model.TrafficQuery {
+	source := c.getTable(table)
+	indexes := source.listUnnumbered(c.Shard)
+	if len(indexes) < minQueryLength {
+		return nil
+	}
+	query := &model.TrafficQuery{Numbering: c.numbering, Hashes: make([]uint64, len(indexes))}
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	for position, index := range indexes {
+		query.Hashes[position] = table.shards[c.Shard].entries[index].GetHash()
+	}
+	source.awaited = indexes
+	return query
+}
+
+// SetNumbers takes the reply to the last result of BuildQuery or BuildReport.
+func (c *Combiner) SetNumbers(reply *model.TrafficNumbers) error {
+	c.numbering = reply.Numbering
+	remaining := reply.Numbers
+	for _, table := range c.tables {
+		if reply.IsStale {
+			clear(table.numbers)
+		}
+		if len(table.awaited) > 0 && len(reply.Numbers) > 0 {
+			if len(remaining) < len(table.awaited) {
+				return fmt.Errorf("the reply has only %d numbers of traffic series", len(reply.Numbers))
+			}
+			for position, index := range table.awaited {
+				table.numbers[index] = remaining[position]
+			}
+			remaining = remaining[len(table.awaited):]
+			table.setKnown(c.Shard, table.awaited, table.numbers)
+		}
+		table.awaited = nil
+	}
+	return nil
 }
 
 // AddSamples adds the shard's part of source.
 func (c *Combiner) AddSamples(source *Samples) {
 	if batch := source.samples[source.shardStarts[c.Shard]:source.shardStarts[c.Shard+1]]; len(batch) > 0 {
-		if c.batches == nil {
-			c.batches, c.sentEntries, c.neededReads = map[*Table][][]sample{}, map[*Table][]uint32{}, map[*Table]int64{}
-		}
-		c.batches[source.table] = append(c.batches[source.table], batch)
-		c.neededReads[source.table] = max(c.neededReads[source.table], source.neededRead)
+		table := c.getTable(source.table)
+		table.batches = append(table.batches, batch)
 	}
 }
 
-// BuildReport sums the samples, after reading the names that their tables lack. It calls yield to share the processor.
-func (c *Combiner) BuildReport(ctx context.Context, read NameReader, yield func()) (model.TrafficReport, error) {
-	var report model.TrafficReport
-	defer clear(c.batches)
-	for table, batches := range c.batches {
-		if err := table.readNames(ctx, read, c.neededReads[table]); err != nil {
-			return model.TrafficReport{}, err
+// BuildReport sums the samples. It calls yield to share the processor.
+func (c *Combiner) BuildReport(yield func()) model.TrafficReport {
+	// totals has the numbered series, and then the unnumbered ones of each table.
+	buffer := countsBuffers.Get().(*[]Counts)
+	defer countsBuffers.Put(buffer)
+	numberedCount := c.numbering.Count
+	totals := slices.Grow((*buffer)[:0], numberedCount)[:numberedCount]
+	report := model.TrafficReport{Numbering: c.numbering}
+	for _, table := range c.tables {
+		yield()
+		indexes, first := table.listUnnumbered(c.Shard), len(totals)
+		totals = slices.Grow(totals, len(indexes))[:first+len(indexes)]
+		for offset, index := range indexes {
+			table.numbers[index] = uint32(first + offset + 1)
 		}
-		table.mutex.RLock()
-		entryCount := len(table.shards[c.Shard])
-		table.mutex.RUnlock()
-		buffer := countsBuffers.Get().(*[]Counts)
-		*buffer = slices.Grow((*buffer)[:0], entryCount)[:entryCount]
-		for _, batch := range batches {
+		table.sumSamples(totals, yield)
+		report.Declarations = table.appendDeclarations(report.Declarations, c.Shard, indexes, totals[first:])
+	}
+	*buffer, report.Counts = totals, moveCounts(totals, numberedCount)
+	return report
+}
+
+func (t *numberedTable) sumSamples(totals []Counts, yield func()) {
+	const batchesPerYield = 64
+	for position, samples := range t.batches {
+		if position%batchesPerYield == batchesPerYield-1 {
 			yield()
-			sumSamples(*buffer, batch)
 		}
-		c.moveCounts(&report, table, *buffer)
-		countsBuffers.Put(buffer)
+		next := t.batches[min(position+1, len(t.batches)-1)]
+		prefetch.LoadBytes(next, 8*min(len(next), 128))
+		for _, added := range samples {
+			counts, bin := &totals[t.numbers[added.getIndex()]-1], added.fields>>countBits&(1<<binBits-1)
+			counts.Seconds += float64(added.seconds)
+			counts.Bins[bin] += added.fields & maxSampleCount
+			counts.BinMask |= 1 << bin
+		}
 	}
-	return report, nil
+	clear(t.batches)
 }
 
-func sumSamples(totals []Counts, samples []sample) {
-	for index, added := range samples {
-		prefetch.LoadValue(&totals[samples[min(index+prefetch.Distance, len(samples)-1)].getIndex()])
-		counts, bin := &totals[added.getIndex()], added.fields>>countBits&(1<<binBits-1)
-		counts.Seconds += float64(added.seconds)
-		counts.Bins[bin] += added.fields & maxSampleCount
-		counts.BinMask |= 1 << bin
-	}
-}
-
-// moveCounts appends totals to report, and zeroes them.
-func (c *Combiner) moveCounts(report *model.TrafficReport, table *Table, totals []Counts) {
-	const typicalCountsSize = countsHeaderSize + 3
-	report.Counts = slices.Grow(report.Counts, typicalCountsSize*len(totals))
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
-	for index := range totals {
-		if totals[index].BinMask == 0 {
+// appendDeclarations declares those of the entries at indexes whose element of totals has spans. It clears the numbers
+// of all.
+func (t *numberedTable) appendDeclarations(data []byte, shard model.Shard, indexes []uint32, totals []Counts) []byte {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	source := &t.shards[shard]
+	t.awaited = nil
+	for offset, index := range indexes {
+		t.numbers[index] = 0
+		if totals[offset].BinMask == 0 {
 			continue
 		}
-		// Only this shard's reports use the fields key and sentAt.
-		source := &table.shards[c.Shard][index]
-		key := source.key
-		if key == 0 || c.From.Sub(source.sentAt) >= NameLifetime {
-			series, isFinal := table.describeEntry(source)
-			series.dropPartialCharacters()
-			start := len(report.Series)
-			report.Series = AppendSeries(report.Series, &series)
-			key = hashSeries(report.Series[start:])
-			if isFinal {
-				source.key, c.sentEntries[table] = key, append(c.sentEntries[table], uint32(index))
-			}
+		declaration := Declaration{ID: source.entries[index].ID}
+		if number := source.entries[index].exampleNumber; number != 0 {
+			declaration.Example = source.examples[number-1].Example
 		}
-		report.Counts, totals[index] = AppendCounts(report.Counts, key, &totals[index]), Counts{}
+		data, t.awaited = AppendDeclaration(data, &declaration), append(t.awaited, index)
 	}
+	return data
 }
 
-// ConfirmNames records that the shard has applied the result of BuildReport, so later reports omit its names.
-func (c *Combiner) ConfirmNames() {
-	for table, indexes := range c.sentEntries {
-		table.mutex.RLock()
-		for _, index := range indexes {
-			table.shards[c.Shard][index].sentAt = c.From
+// moveCounts encodes totals, and zeroes them. Those from numberedCount on that have spans get consecutive numbers.
+func moveCounts(totals []Counts, numberedCount int) (data []byte) {
+	const typicalCountsSize = 5
+	data = make([]byte, 0, typicalCountsSize*len(totals))
+	skippedCount := 0
+	for index := range totals {
+		if totals[index].BinMask != 0 {
+			data = AppendCounts(data, skippedCount, &totals[index])
+			totals[index], skippedCount = Counts{}, 0
+		} else if index < numberedCount {
+			skippedCount++
 		}
-		table.mutex.RUnlock()
 	}
+	return data
 }

@@ -7,83 +7,154 @@ import (
 	"math/bits"
 
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
-// model.TrafficReport has concatenations of these. Fixed-size integers are little-endian.
+// model.TrafficReport has concatenations of these. Fixed-size integers are little-endian, and the others are varints.
 //
-//	counts: key (8) | sum of the seconds (float32) | a bit for each bin that is not zero (2) | their counts (varints)
-//	series: kind (1) | class (1) | varint size and service | varint size and name
-const countsHeaderSize = 14
+//	declaration: kind (1) | class (1) | subject (8) | service | stream, or 0 | trace ID (16) | epoch | ordinal | rules
+//	counts:      numbers skipped since the previous counts | sum of the seconds (float32) | a byte for each bin
+//
+// A declaration without an example ends after the 0. The byte of a bin has, from the highest bits down, the bin, a bit
+// that is set in the last one, and the count. A count of 0 stands for a following varint.
+const (
+	lastBinBit     = 1 << 3
+	maxInlineCount = lastBinBit - 1
+)
 
 var errMalformed = errors.New("the traffic counts of a report are truncated or malformed")
+
+// Example locates a span of a series: for an Edge that of the client. Position.Stream is zero if there is none.
+type Example struct {
+	TraceID  model.TraceID
+	Position model.Position
+	// RulesFrom is the model.IdentityRules.From of the label.
+	RulesFrom model.Time
+}
+
+// Declaration is an element of model.TrafficReport.Declarations.
+type Declaration struct {
+	ID
+	Example Example
+}
+
+// AppendDeclaration appends the encoding of d.
+func AppendDeclaration(data []byte, d *Declaration) []byte {
+	data = binary.LittleEndian.AppendUint64(append(data, byte(d.Kind), byte(d.Class)), d.Subject)
+	position := &d.Example.Position
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(d.Service)), uint64(position.Stream))
+	if position.Stream == 0 {
+		return data
+	}
+	data = binary.AppendUvarint(append(data, d.Example.TraceID[:]...), uint64(position.Epoch))
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(position.Ordinal)), uint64(d.Example.RulesFrom))
+}
+
+// Decoder consumes Data. After an error it has none left, and returns zero values.
+type Decoder struct {
+	Data []byte
+	Err  error
+}
+
+func (d *Decoder) rejectData() { d.Data, d.Err = nil, errMalformed }
+
+// ReadBytes returns the next size bytes.
+func (d *Decoder) ReadBytes(size uint64) []byte {
+	if uint64(len(d.Data)) < size {
+		d.rejectData()
+		return make([]byte, len(model.TraceID{}))
+	}
+	field := d.Data[:size]
+	d.Data = d.Data[size:]
+	return field
+}
+
+// ReadFixed returns the next 8 bytes as an integer.
+func (d *Decoder) ReadFixed() uint64 { return binary.LittleEndian.Uint64(d.ReadBytes(8)) }
+
+// ReadVarint returns the next varint.
+func (d *Decoder) ReadVarint() uint64 {
+	value, size := binary.Uvarint(d.Data)
+	if size <= 0 {
+		d.rejectData()
+		return 0
+	}
+	d.Data = d.Data[size:]
+	return value
+}
+
+// ReadDeclaration is the inverse of AppendDeclaration.
+func (d *Decoder) ReadDeclaration() (result Declaration) {
+	header := d.ReadBytes(2)
+	result.Kind, result.Class, result.Subject = Kind(header[0]), summary.Class(header[1]), d.ReadFixed()
+	example := &result.Example
+	result.Service, example.Position.Stream = summary.ServiceHash(d.ReadVarint()), model.StreamID(d.ReadVarint())
+	if example.Position.Stream != 0 {
+		example.TraceID = model.TraceID(d.ReadBytes(uint64(len(example.TraceID))))
+		example.Position.Epoch, example.Position.Ordinal = model.Epoch(d.ReadVarint()), uint32(d.ReadVarint())
+		example.RulesFrom = model.Time(d.ReadVarint())
+	}
+	if result.Kind > Edge {
+		d.rejectData()
+	}
+	return result
+}
 
 // Counts is a histogram of durations. A span without a duration counts as zero.
 type Counts struct {
 	Seconds float64
-	// Bins has the spans up to each of Kind.ListBounds that exceed the previous bound, and then the rest.
-	Bins [MaxBinCount]uint32
-	// BinMask has a bit for each bin that is not zero.
+	// Bins has the spans up to each of Kind.ListBounds that exceed the previous bound, and then the rest. Only those with
+	// a bit in BinMask are valid.
+	Bins    [MaxBinCount]uint32
 	BinMask uint16
 }
 
-// AppendCounts appends an element of model.TrafficReport.Counts.
-func AppendCounts(data []byte, key Key, counts *Counts) []byte {
-	data = binary.LittleEndian.AppendUint64(data, uint64(key))
+// AppendCounts appends an element of model.TrafficReport.Counts. counts.BinMask must not be zero.
+func AppendCounts(data []byte, skippedCount int, counts *Counts) []byte {
+	data = binary.AppendUvarint(data, uint64(skippedCount))
 	data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(counts.Seconds)))
-	data = binary.LittleEndian.AppendUint16(data, counts.BinMask)
-	for mask := counts.BinMask; mask != 0; mask &= mask - 1 {
-		data = binary.AppendUvarint(data, uint64(counts.Bins[bits.TrailingZeros16(mask)]))
+	for mask := counts.BinMask; mask != 0; {
+		bin := bits.TrailingZeros16(mask)
+		head, count := byte(bin<<4), counts.Bins[bin]
+		mask &= mask - 1
+		if mask == 0 {
+			head |= lastBinBit
+		}
+		if count <= maxInlineCount {
+			data = append(data, head|byte(count))
+		} else {
+			data = binary.AppendUvarint(append(data, head), uint64(count))
+		}
 	}
 	return data
 }
 
-// VisitCounts decodes model.TrafficReport.Counts. A key may occur several times.
-func VisitCounts(data []byte, visit func(Key, *Counts)) error {
+// VisitCounts decodes model.TrafficReport.Counts, whose numbers must be below numberCount.
+func VisitCounts(data []byte, numberCount int, visit func(number int, counts *Counts)) error {
 	var counts Counts
-	for len(data) >= countsHeaderSize {
-		key, seconds := Key(binary.LittleEndian.Uint64(data)), math.Float32frombits(binary.LittleEndian.Uint32(data[8:]))
-		counts = Counts{Seconds: float64(seconds), BinMask: binary.LittleEndian.Uint16(data[12:])}
-		data = data[countsHeaderSize:]
-		for mask := counts.BinMask; mask != 0; mask &= mask - 1 {
-			count, size := binary.Uvarint(data)
-			if size <= 0 || mask>>MaxBinCount != 0 {
+	for number := uint64(0); len(data) > 0; number++ {
+		skippedCount, size := binary.Uvarint(data)
+		if size <= 0 || len(data) < size+4 || skippedCount >= uint64(numberCount)-number {
+			return errMalformed
+		}
+		counts.Seconds, counts.BinMask = float64(math.Float32frombits(binary.LittleEndian.Uint32(data[size:]))), 0
+		number, data = number+skippedCount, data[size+4:]
+		for head := byte(0); head&lastBinBit == 0; {
+			if len(data) == 0 || data[0]>>4 >= MaxBinCount {
 				return errMalformed
 			}
-			counts.Bins[bits.TrailingZeros16(mask)], data = uint32(count), data[size:]
+			head, data = data[0], data[1:]
+			count := uint64(head & maxInlineCount)
+			if count == 0 {
+				count, size = binary.Uvarint(data)
+				if size <= 0 {
+					return errMalformed
+				}
+				data = data[size:]
+			}
+			counts.Bins[head>>4], counts.BinMask = uint32(count), counts.BinMask|1<<(head>>4)
 		}
-		visit(key, &counts)
-	}
-	if len(data) > 0 {
-		return errMalformed
+		visit(int(number), &counts)
 	}
 	return nil
-}
-
-// VisitSeries decodes model.TrafficReport.Series. A series may occur several times.
-func VisitSeries(data []byte, visit func(Series)) error {
-	for rest := string(data); len(rest) > 0; {
-		series, size, err := ParseSeries(rest)
-		if err != nil {
-			return err
-		}
-		visit(series)
-		rest = rest[size:]
-	}
-	return nil
-}
-
-// ParseSeries decodes the result of AppendSeries at the start of data, which the series' strings are parts of.
-func ParseSeries(data string) (series Series, size int, err error) {
-	if len(data) < 2 || Kind(data[0]) > Edge {
-		return Series{}, 0, errMalformed
-	}
-	series, size = Series{Kind: Kind(data[0]), Class: summary.Class(data[1])}, 2
-	for _, text := range [...]*string{&series.Service, &series.Name} {
-		length, lengthSize := binary.Uvarint([]byte(data[size:min(size+binary.MaxVarintLen64, len(data))]))
-		if lengthSize <= 0 || length > uint64(len(data)-size-lengthSize) {
-			return Series{}, 0, errMalformed
-		}
-		*text, size = data[size+lengthSize:][:length], size+lengthSize+int(length)
-	}
-	return series, size, nil
 }

@@ -1,12 +1,9 @@
 package traffic
 
 import (
-	"math"
-	"math/bits"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/otlp/summary"
@@ -15,122 +12,80 @@ import (
 )
 
 const (
-	// SeriesSize estimates the memory of a series in bytes: its entry, name, slots and Counts.
-	SeriesSize = 224
+	// SeriesSize estimates the memory of a series in bytes: its entry, slots and number.
+	SeriesSize = 96
 	// MaxSeriesLimit bounds the seriesLimit of NewTable, so that an index fits in a sample.
-	MaxSeriesLimit = 1 << 19
-	// maxServiceSeries bounds the series of one service, and so the reads that a flood of its names causes.
-	maxServiceSeries = 1 << 14
-	// minTableAge is the time after which a table that is nearly full is replaced.
-	minTableAge = 10 * time.Minute
+	MaxSeriesLimit = 1<<indexBits - 1<<16
+	// MaxTableAge is the time after which a table is replaced. A shard must keep an idle series for much longer, because
+	// a table has no example for a series that it has found there.
+	MaxTableAge = 20 * time.Minute
+	// minTableAge is that time for a table that is nearly full.
+	minTableAge = MaxTableAge / 2
 
 	initialSlotCount = 64
-	// overflowSubject and otherServices are no service's hash.
-	overflowSubject = math.MaxUint64
-	otherServices   = summary.ServiceHash(math.MaxUint64)
 )
-
-// seriesID is what summaries tell of a series. Spans that differ in a tag's value have different IDs and equal keys.
-type seriesID struct {
-	// subject is the label, the client of an Edge, or overflowSubject.
-	subject uint64
-	service summary.ServiceHash
-	kind    Kind
-	class   summary.Class
-}
-
-// getHash is never zero. IDs with equal hashes count as equal, like labels.
-func (id *seriesID) getHash() uint64 {
-	high, low := bits.Mul64(uint64(id.service)<<8+uint64(id.kind)<<6+uint64(id.class), 0x9e3779b97f4a7c15)
-	return max(id.subject+(high^low), 1)
-}
 
 // entry is a series of a Table.
 type entry struct {
-	// key is zero until a report has had the final names.
-	key Key
-	// sentAt is the start of the last report that has delivered the series' names.
-	sentAt model.Time
-	seriesID
-	// name is that of an operation. It is OverflowName until readNames has found it.
-	name nameRange
+	ID
+	// isKnown repeats slot.isKnown.
+	isKnown bool
+	// exampleNumber is one more than the index in shardEntries.examples, or zero.
+	exampleNumber int32
 }
 
-// nameRange locates a name in Table.names. Unlike a string, it is no work for the garbage collector.
-type nameRange struct{ start, end uint32 }
+// indexedExample belongs to shardEntries.entries[index].
+type indexedExample struct {
+	Example
+	index uint32
+}
 
-// reference locates an entry: Table.shards[shard][index].
-type reference struct {
+// shardEntries has the series of one shard, and a recent example of those that it does not know.
+type shardEntries struct {
+	entries  []entry
+	examples []indexedExample
+}
+
+// slot locates Table.shards[shard].entries[index]. It is empty if hash is zero.
+type slot struct {
+	hash  uint64
 	index uint32
 	shard uint8
-	// isNamed is true in a used slot, unless that has an operation whose names have not been read. As a field of slot,
-	// it would increase that from 16 to 24 bytes.
-	isNamed bool
+	// isKnown is true if the shard has the series, so that it needs no example.
+	isKnown bool
 }
 
-// slot is empty if hash is zero.
-type slot struct {
-	hash uint64
-	reference
-}
-
-// service is a service of a Table.
-type service struct {
-	// isNamed is true once one of its spans has been read.
-	isNamed     bool
-	name        string
-	seriesCount int
-}
-
-// Table numbers series. It only grows, and is safe for concurrent use.
+// Table indexes series. It only grows, and is safe for concurrent use.
 type Table struct {
 	createdAt   model.Time
 	seriesLimit int
 	// seed keeps clients from choosing labels with long probe sequences.
-	seed         uint64
-	overflowName nameRange
-	// naming is held during readNames.
-	naming chan struct{}
-	// endedRead is the number of the last read of names that has succeeded.
-	endedRead atomic.Int64
+	seed uint64
 
 	mutex sync.RWMutex
 	// slots is a hash table with linear probing, at most half full.
-	slots       []slot
-	shards      [][]entry
-	names       strings.Builder
-	seriesCount int
-	services    map[summary.ServiceHash]service
-	// examples has the newest span of each operation without names, by its hash.
-	examples map[uint64]Example
-	// startedRead is the number of the last read that has listed examples.
-	startedRead int64
+	slots         []slot
+	shards        []shardEntries
+	seriesCount   int
+	serviceCounts map[summary.ServiceHash]int32
 	// isNearlyFull is true once the table, or a service, has three quarters of its limit.
 	isNearlyFull bool
 }
 
 // NewTable returns an empty table for up to 256 shards. A quarter of seriesLimit is reserved for overflow series.
 func NewTable(shardCount, seriesLimit int, now model.Time) *Table {
-	t := &Table{
-		createdAt: now, seriesLimit: seriesLimit, seed: rand.Uint64() | 1, naming: make(chan struct{}, 1),
-		slots: make([]slot, initialSlotCount), shards: make([][]entry, shardCount),
-		services: map[summary.ServiceHash]service{}, examples: map[uint64]Example{},
+	return &Table{
+		createdAt: now, seriesLimit: seriesLimit, seed: rand.Uint64() | 1, slots: make([]slot, initialSlotCount),
+		shards: make([]shardEntries, shardCount), serviceCounts: map[summary.ServiceHash]int32{},
 	}
-	t.overflowName = t.addName(OverflowName)
-	return t
 }
 
-func (t *Table) addName(name string) nameRange {
-	start := t.names.Len()
-	t.names.WriteString(name)
-	return nameRange{uint32(start), uint32(t.names.Len())}
-}
-
-// GetSuccessor returns t, or an empty table if series that no longer occur may keep new ones out of t.
+// GetSuccessor returns the table for the spans that arrived at now: t, or an empty one without the series that no
+// longer occur.
 func (t *Table) GetSuccessor(now model.Time) *Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if !t.isNearlyFull || now.Sub(t.createdAt) < minTableAge {
+	if age := now.Sub(t.createdAt); age < minTableAge || age < MaxTableAge && !t.isNearlyFull {
 		return t
 	}
 	return NewTable(len(t.shards), t.seriesLimit, now)
@@ -155,34 +110,32 @@ func (t *Table) findSlot(hash uint64) *slot {
 }
 
 // findOrAddSeries returns the slot of id, or of the overflow series that replaces it. It requires the exclusive lock.
-func (t *Table) findOrAddSeries(id seriesID) *slot {
-	found := t.findSlot(id.getHash())
+func (t *Table) findOrAddSeries(id ID) *slot {
+	found := t.findSlot(id.GetHash())
 	if found.hash != 0 {
 		return found
 	}
-	shard, ownLimit := uint8(uint64(id.service)%uint64(len(t.shards))), t.seriesLimit-t.seriesLimit/4
-	switch {
-	case id.subject != overflowSubject &&
-		(t.seriesCount >= ownLimit || t.services[id.service].seriesCount >= maxServiceSeries):
-		id.subject = overflowSubject
+	shard, ownLimit := uint8(uint64(id.Service)%uint64(len(t.shards))), t.seriesLimit-t.seriesLimit/4
+	switch count := t.serviceCounts[id.Service]; {
+	case id.Subject != OverflowSubject && (t.seriesCount >= ownLimit || count >= MaxServiceIDs):
+		id.Subject = OverflowSubject
 		return t.findOrAddSeries(id)
 	case t.seriesCount >= t.seriesLimit:
 		// The spans stay on the shard of their service.
-		id.subject, id.service = uint64(shard), otherServices
-		if found = t.findSlot(id.getHash()); found.hash != 0 {
+		id.Subject, id.Service = uint64(shard), OtherServices
+		if found = t.findSlot(id.GetHash()); found.hash != 0 {
 			return found
 		}
 	default:
-		known := t.services[id.service]
-		known.seriesCount++
-		t.services[id.service] = known
-		t.isNearlyFull = t.isNearlyFull || 4*t.seriesCount >= 3*ownLimit || 4*known.seriesCount >= 3*maxServiceSeries
+		t.serviceCounts[id.Service] = count + 1
+		t.isNearlyFull = t.isNearlyFull || 4*t.seriesCount >= 3*ownLimit || 4*count >= 3*MaxServiceIDs
 	}
 	return t.addEntry(id, shard)
 }
 
-func (t *Table) addEntry(id seriesID, shard uint8) *slot {
-	if t.seriesCount++; 2*t.seriesCount > len(t.slots) {
+func (t *Table) addEntry(id ID, shard uint8) *slot {
+	t.seriesCount++
+	if 2*t.seriesCount > len(t.slots) {
 		previous := t.slots
 		t.slots = bufferpool.AllocateTable[slot](2 * len(previous))
 		for _, moved := range previous {
@@ -191,31 +144,38 @@ func (t *Table) addEntry(id seriesID, shard uint8) *slot {
 			}
 		}
 	}
-	added := t.findSlot(id.getHash())
-	added.hash, added.reference = id.getHash(), reference{index: uint32(len(t.shards[shard])), shard: shard}
-	added.isNamed = id.kind == Edge || id.service == otherServices
-	t.shards[shard] = append(t.shards[shard], entry{seriesID: id, name: t.overflowName})
+	added, target := t.findSlot(id.GetHash()), &t.shards[shard]
+	*added = slot{hash: id.GetHash(), index: uint32(len(target.entries)), shard: shard}
+	target.entries = append(target.entries, entry{ID: id})
 	return added
 }
 
-// describeEntry requires the lock. isFinal is false if a name is missing, because its example was lost. An edge's
-// services have their names from the operations of its two spans.
-func (t *Table) describeEntry(source *entry) (series Series, isFinal bool) {
-	name := t.names.String()[source.name.start:source.name.end]
-	series = Series{Kind: source.kind, Class: source.class, Service: model.OtherServices, Name: name}
-	if source.service == otherServices {
-		return series, true
+// updateExample gives the entry at index an example of epoch or a later one, which the logs retain as long as a sample
+// of epoch is unreported. It requires the exclusive lock.
+func (s *shardEntries) updateExample(index uint32, epoch model.Epoch, locate func() Example) {
+	target := &s.entries[index]
+	if target.exampleNumber == 0 {
+		s.examples = append(s.examples, indexedExample{locate(), index})
+		target.exampleNumber = int32(len(s.examples))
+	} else if example := &s.examples[target.exampleNumber-1].Example; example.Position.Epoch < epoch {
+		*example = locate()
 	}
-	own := t.services[source.service]
-	if own.isNamed {
-		series.Service = own.name
+}
+
+// setKnown records that shard has the series at each of indexes whose element of numbers is not zero, and no other.
+func (t *Table) setKnown(shard model.Shard, indexes, numbers []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	target := &t.shards[shard]
+	for _, index := range indexes {
+		if changed := &target.entries[index]; changed.isKnown != (numbers[index] != 0) {
+			changed.isKnown, changed.exampleNumber = !changed.isKnown, 0
+			t.findSlot(changed.GetHash()).isKnown = changed.isKnown
+		}
 	}
-	if source.kind != Edge || source.subject == overflowSubject {
-		return series, own.isNamed && t.findSlot(source.getHash()).isNamed
+	target.examples = slices.Clone(slices.DeleteFunc(target.examples,
+		func(example indexedExample) bool { return target.entries[example.index].isKnown }))
+	for position, example := range target.examples {
+		target.entries[example.index].exampleNumber = int32(position + 1)
 	}
-	client := t.services[summary.ServiceHash(source.subject)]
-	if client.isNamed {
-		series.Name = client.name
-	}
-	return series, own.isNamed && client.isNamed
 }

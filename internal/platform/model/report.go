@@ -37,10 +37,43 @@ type Report struct {
 
 // TrafficReport has the encodings of package assembly/traffic.
 type TrafficReport struct {
-	// Counts has a histogram for each series with spans.
-	Counts codec.View `cbor:",omitempty"`
-	// Series has the names of those of them that the node has not delivered recently.
-	Series codec.View `cbor:",omitempty"`
+	// Counts has a histogram for each series with spans. A number from Numbering.Count on refers to Declarations.
+	Counts       codec.View `cbor:",omitempty"`
+	Declarations codec.View `cbor:",omitempty"`
+	Numbering    TrafficNumbering
+}
+
+// TrafficNumbering identifies the first Count series of a shard, and their order.
+type TrafficNumbering struct {
+	_      struct{} `cbor:",toarray"`
+	Count  int
+	Digest uint64
+}
+
+// TrafficQuery asks a shard for the numbers of the series whose IDs have Hashes, and for the names of Services.
+type TrafficQuery struct {
+	Numbering TrafficNumbering
+	Hashes    []uint64 `cbor:",omitempty"`
+	Services  []uint64 `cbor:",omitempty"`
+}
+
+// TrafficNumbers is a shard's reply to a TrafficQuery or a TrafficReport.
+type TrafficNumbers struct {
+	Numbering TrafficNumbering
+	// IsStale is true if the numbers of the request's Numbering are no longer valid. A report then has no effect.
+	IsStale bool `cbor:",omitempty"`
+	// Numbers has one more than the number of each hash or declaration, or zero.
+	Numbers []uint32 `cbor:",omitempty"`
+	// ServiceNames has those of TrafficQuery.Services that the shard knows.
+	ServiceNames []string `cbor:",omitempty"`
+}
+
+// ReportResult is a shard's reply to a Report.
+type ReportResult struct {
+	// Cursors has the cursor of each of Report.Partitions afterwards.
+	Cursors []Time
+	// Traffic is nil unless the report has traffic, and all its cursors were at its start.
+	Traffic *TrafficNumbers
 }
 
 // Match is a closed trace that keep rules select.

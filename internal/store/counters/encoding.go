@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/platform/model"
@@ -12,150 +13,153 @@ import (
 
 // The first byte of a row is its type. Fixed-size integers are little-endian, and the others are varints.
 //
-//	report:  interval start | size limit | size of the series | model.TrafficReport.Series | model.TrafficReport.Counts
-//	series:  for each one, the time of its names | entry
-//	aliases: for each one, the time of its names | its key (8) | the key of its series (8)
+//	report:   interval start | size limit | count of the numbering | size of the declarations | declarations | counts
+//	counters: for each one, a declaration | its anchor, or 0 if it is named | its period (2) | totals
+//	names:    Names.Series
 //
-//	entry: traffic.AppendSeries | seconds (float64) | a bit for each bin that is not zero | their counts
+//	totals: seconds (float64) | a bit for each bin that is not zero | their counts
 const (
 	reportRow byte = iota + 1
-	seriesRow
-	aliasRow
+	countersRow
+	namesRow
+
+	maxCheckpointRowSize = 256 << 10
+	// roundingMargin exceeds the relative error of a sum of counters, so that another order of additions never lowers it.
+	roundingMargin = 1e-11
 )
 
 var errMalformed = errors.New("the traffic counters are truncated or malformed")
 
-// decoder returns zero values after an error.
-type decoder struct {
-	data []byte
-	// text is a copy of the initial data, if that has entries.
-	text string
-	err  error
-}
-
-func (d *decoder) readBytes(size uint64) []byte {
-	if uint64(len(d.data)) < size {
-		d.data, d.err = nil, errMalformed
-		return make([]byte, 8)
-	}
-	field := d.data[:size]
-	d.data = d.data[size:]
-	return field
-}
-
-func (d *decoder) readFixed() uint64 { return binary.LittleEndian.Uint64(d.readBytes(8)) }
-
-func (d *decoder) readVarint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.data, d.err = nil, errMalformed
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
-
-// Entry is a series and its counters. An edge has one entry, with the class zero, for failed and other calls.
-type Entry struct {
-	traffic.Series
-	Totals
-}
-
-func (d *decoder) readEntry(entry *Entry) {
-	series, size, err := traffic.ParseSeries(d.text[len(d.text)-len(d.data):])
-	if err != nil {
-		d.data, d.err = nil, err
-	}
-	d.data = d.data[size:]
-	*entry = Entry{Series: series, Totals: Totals{Seconds: math.Float64frombits(d.readFixed())}}
-	for mask := d.readVarint() % (1 << traffic.MaxBinCount); mask != 0; mask &= mask - 1 {
-		entry.Bins[bits.TrailingZeros64(mask)] = d.readVarint()
-	}
-}
-
-func (t *table) appendEntry(data []byte, series int32) []byte {
-	totals, mask := t.getTotals(series), uint64(0)
+func appendTotals(data []byte, totals *Totals) []byte {
+	var mask uint64
 	for bin, count := range &totals.Bins {
 		mask |= min(count, 1) << bin
 	}
-	data = binary.LittleEndian.AppendUint64(append(data, t.getName(series)...), math.Float64bits(totals.Seconds))
-	data = binary.AppendUvarint(data, mask)
+	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, math.Float64bits(totals.Seconds)), mask)
 	for ; mask != 0; mask &= mask - 1 {
 		data = binary.AppendUvarint(data, totals.Bins[bits.TrailingZeros64(mask)])
 	}
 	return data
 }
 
-// applyRow returns the oldest time of names in row.
-func (t *table) applyRow(row []byte) (oldest model.Time, err error) {
-	fields := decoder{data: row}
-	rowType := fields.readBytes(1)[0]
-	if rowType == reportRow {
-		now, sizeLimit := model.Time(fields.readVarint()), int(fields.readVarint())
-		report := model.TrafficReport{Series: fields.readBytes(fields.readVarint())}
-		report.Counts = fields.data
-		return now, errors.Join(fields.err, t.addReport(&report, now, sizeLimit))
+func readTotals(fields *traffic.Decoder, totals *Totals) {
+	*totals = Totals{Seconds: math.Float64frombits(fields.ReadFixed())}
+	for mask := fields.ReadVarint() % (1 << traffic.MaxBinCount); mask != 0; mask &= mask - 1 {
+		totals.Bins[bits.TrailingZeros64(mask)] = fields.ReadVarint()
 	}
-	fields.text, oldest = string(row), math.MaxInt64
-	var entry Entry
-	for len(fields.data) > 0 {
-		namedAt := model.Time(fields.readVarint())
-		if rowType == aliasRow {
-			t.addBinding(binding{traffic.Key(fields.readFixed()), namedAt, t.findSlot(traffic.Key(fields.readFixed())).series})
+}
+
+// encodeReportHeader returns the part of a report's row that precedes its counts.
+func encodeReportHeader(report *model.TrafficReport, start model.Time, sizeLimit int) []byte {
+	header := []byte{reportRow}
+	for _, field := range [...]int{int(start), sizeLimit, report.Numbering.Count, len(report.Declarations)} {
+		header = binary.AppendUvarint(header, uint64(field))
+	}
+	return append(header, report.Declarations...)
+}
+
+func (t *table) applyRow(row []byte) error {
+	fields := traffic.Decoder{Data: row}
+	switch fields.ReadBytes(1)[0] {
+	case reportRow:
+		start, sizeLimit := model.Time(fields.ReadVarint()), int(fields.ReadVarint())
+		report := model.TrafficReport{Numbering: model.TrafficNumbering{Count: int(fields.ReadVarint())}}
+		report.Declarations = fields.ReadBytes(fields.ReadVarint())
+		report.Counts = fields.Data
+		_, err := t.addReport(&report, start, sizeLimit)
+		return errors.Join(fields.Err, err)
+	case countersRow:
+		for len(fields.Data) > 0 {
+			t.readCounter(&fields)
+		}
+		return fields.Err
+	case namesRow:
+		return t.addNames(fields.Data)
+	}
+	return errMalformed
+}
+
+func (t *table) readCounter(fields *traffic.Decoder) {
+	declaration := fields.ReadDeclaration()
+	number := t.addCounter(&declaration, model.Time(fields.ReadVarint()))
+	target := t.getCounter(number)
+	target.usedIn = period(binary.LittleEndian.Uint16(fields.ReadBytes(2)))
+	var totals Totals
+	readTotals(fields, &totals)
+	target.seconds = totals.Seconds
+	for bin, count := range &totals.Bins {
+		t.addToBin(number, &target.bins[bin], bin, count)
+	}
+}
+
+// expiry has the counters that a checkpoint omits.
+type expiry struct {
+	isOmitted map[int]bool
+	// heirs has, for a series that has both idle and used counters, the totals of the idle ones.
+	heirs map[traffic.Key]*Totals
+}
+
+// findExpiry selects the counters that are idle in the period now. A series of model.OtherServices never expires,
+// because readers sum those of all shards.
+func (t *table) findExpiry(now period) expiry {
+	result := expiry{isOmitted: map[int]bool{}, heirs: map[traffic.Key]*Totals{}}
+	for number := range t.getNamedCount() {
+		if now-t.getCounter(number).usedIn >= lifetimePeriodCount && t.getSeries(number).Service != model.OtherServices {
+			key := t.getDescription(number).key
+			if result.heirs[key] == nil {
+				result.heirs[key] = new(Totals)
+			}
+			t.addTotalsOf(number, result.heirs[key])
+			result.isOmitted[number] = true
+		}
+	}
+	for number := range t.getNamedCount() {
+		if inherited := result.heirs[t.getDescription(number).key]; inherited != nil {
+			inherited.Seconds += roundingMargin * t.getCounter(number).seconds
+		}
+	}
+	return result
+}
+
+// encodeCheckpoint returns the rows of a table without the counters of omitted. It consumes omitted.heirs.
+func (t *table) encodeCheckpoint(omitted expiry) [][]byte {
+	counterRows, nameRows, namedCount := rowList{rowType: countersRow}, rowList{rowType: namesRow}, t.getNamedCount()
+	for number := range t.numbering.Count {
+		if omitted.isOmitted[number] {
+			continue
+		}
+		var totals Totals
+		var pending pendingName
+		source := t.getDescription(number)
+		if number >= namedCount {
+			pending = t.pending[number-namedCount]
 		} else {
-			fields.readEntry(&entry)
-			index := t.addSeries(entry.GetKey(), &entry.Series, namedAt)
-			*t.getTotals(index) = entry.Totals
+			row := nameRows.getOpenRow()
+			*row = append(append(*row, encodeFlag(source.isDetached)), t.getName(number)...)
 		}
-		if !t.isPermanent(&t.bindings[len(t.bindings)-1]) {
-			oldest = min(oldest, namedAt)
+		if inherited := omitted.heirs[source.key]; inherited != nil {
+			totals = *inherited
+			delete(omitted.heirs, source.key)
 		}
+		t.addTotalsOf(number, &totals)
+		row := counterRows.getOpenRow()
+		*row = traffic.AppendDeclaration(*row, &traffic.Declaration{ID: source.id, Example: pending.example})
+		*row = binary.AppendUvarint(*row, uint64(pending.anchor))
+		*row = appendTotals(binary.LittleEndian.AppendUint16(*row, uint16(t.getCounter(number).usedIn)), &totals)
 	}
-	return oldest, fields.err
+	return slices.Concat(counterRows.rows, nameRows.rows)
 }
 
-// isPermanent reports whether b belongs to a series of model.OtherServices. Readers sum those of all shards, and the
-// sum would decrease if one expired.
-func (t *table) isPermanent(b *binding) bool {
-	series, _, _ := traffic.ParseSeries(t.getName(b.series))
-	return series.Service == model.OtherServices && b == t.getOwnBinding(b.series)
+// rowList has rows of one type.
+type rowList struct {
+	rowType byte
+	rows    [][]byte
 }
 
-// findOldestName returns the oldest time of names among the bindings that can expire.
-func (t *table) findOldestName() model.Time {
-	oldest := model.Time(math.MaxInt64)
-	for index := range t.bindings {
-		if source := &t.bindings[index]; source.namedAt < oldest && !t.isPermanent(source) {
-			oldest = source.namedAt
-		}
+// getOpenRow returns the row to which the next counter belongs.
+func (l *rowList) getOpenRow() *[]byte {
+	if len(l.rows) == 0 || len(l.rows[len(l.rows)-1]) >= maxCheckpointRowSize {
+		l.rows = append(l.rows, []byte{l.rowType})
 	}
-	return oldest
-}
-
-// encodeCheckpoint returns the rows of a table without the bindings that were last named before the time oldest.
-func (t *table) encodeCheckpoint(oldest model.Time) (rows [][]byte) {
-	const maxRowSize = 256 << 10
-	for _, rowType := range [...]byte{seriesRow, aliasRow} {
-		row := []byte{rowType}
-		for index := range t.bindings {
-			source := &t.bindings[index]
-			own := t.getOwnBinding(source.series)
-			if (source == own) != (rowType == seriesRow) || source.namedAt < oldest && !t.isPermanent(source) {
-				continue
-			}
-			row = binary.AppendUvarint(row, uint64(source.namedAt))
-			if source == own {
-				row = t.appendEntry(row, source.series)
-			} else {
-				row = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(row, uint64(source.key)), uint64(own.key))
-			}
-			if len(row) >= maxRowSize {
-				rows, row = append(rows, row), []byte{rowType}
-			}
-		}
-		if len(row) > 1 {
-			rows = append(rows, row)
-		}
-	}
-	return rows
+	return &l.rows[len(l.rows)-1]
 }

@@ -14,112 +14,37 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-const (
-	startTime      = model.Time(1_000_000_000)
-	largeSizeLimit = 1 << 30
-)
-
-// memoryRows implements Rows.
-type memoryRows struct {
-	rows [][]byte
-	end  uint64
-}
-
-func (r *memoryRows) GetEnd() uint64       { return r.end }
-func (r *memoryRows) DeleteRows(count int) { r.rows = r.rows[:len(r.rows)-count] }
-
-func (r *memoryRows) AppendRow(header, body []byte) {
-	r.rows, r.end = append(r.rows, slices.Concat(header, body)), r.end+1
-}
-
-func (r *memoryRows) ScanRows(visit func([]byte)) {
-	for _, row := range r.rows {
-		visit(row)
+// addRandomSpans adds spans of 1 ms to 16 s to n, and their bins to expected.
+func (n *testNode) addRandomSpans(random *rand.Rand, expected map[traffic.Series]Totals) {
+	expectSpan := func(series traffic.Series, duration time.Duration, isFailedCall bool) {
+		var added Totals
+		bin, _ := slices.BinarySearch(series.Kind.ListBounds(), duration)
+		added.Bins[traffic.FailedBin] = uint64(encodeFlag(isFailedCall))
+		added.Bins[bin] = 1
+		addToSeries(expected, series, added)
 	}
-}
-
-type replica struct {
-	Store
-	memoryRows
-}
-
-func newReplica(t testing.TB) *replica {
-	r := &replica{}
-	require.NoError(t, r.Load(r))
-	return r
-}
-
-func (r *replica) applyReport(t testing.TB, report *model.TrafficReport, start model.Time, sizeLimit int) {
-	require.NoError(t, r.AddReport(r, report, start, sizeLimit))
-	require.NoError(t, r.CompactRows(r, start))
-}
-
-func (r *replica) readTotals(t *testing.T) map[traffic.Series]Totals {
-	totals := map[traffic.Series]Totals{}
-	for page, isFirst := (Page{}), true; isFirst || page.Next != 0; isFirst = false {
-		var isCurrent bool
-		page, isCurrent = r.ReadPage(page.Next, r.end)
-		require.True(t, isCurrent)
-		require.NoError(t, page.VisitEntries(func(entry *Entry) error {
-			if _, isRepeated := totals[entry.Series]; isRepeated {
-				return fmt.Errorf("the series %v occurs twice", entry.Series)
-			}
-			totals[entry.Series] = entry.Totals
-			return nil
-		}))
-	}
-	return totals
-}
-
-// addSpans adds count spans of one second in all to bin.
-func addSpans(report *model.TrafficReport, series traffic.Series, hasNames bool, bin int, count uint32) {
-	if hasNames {
-		report.Series = traffic.AppendSeries(report.Series, &series)
-	}
-	counts := traffic.Counts{Seconds: 1, BinMask: 1 << bin}
-	counts.Bins[bin] = count
-	report.Counts = traffic.AppendCounts(report.Counts, series.GetKey(), &counts)
-}
-
-// source names a series as a node does.
-type source struct {
-	random   *rand.Rand
-	namedAt  map[traffic.Series]model.Time
-	expected map[traffic.Series]Totals
-}
-
-func (s *source) drawReport(now model.Time) (report model.TrafficReport) {
-	for range s.random.IntN(2000) {
-		series := traffic.Series{
-			Kind: traffic.Kind(s.random.IntN(3)), Class: summary.NewClass(0, 2*s.random.Int32N(2)),
-			Service: fmt.Sprint("service ", s.random.IntN(30)), Name: fmt.Sprint("name ", s.random.IntN(30)),
+	for client, index := int32(-1), random.IntN(3000); index >= 0; index-- {
+		series, duration := traffic.Series{
+			Kind: traffic.Kind(random.IntN(2)), Class: summary.NewClass(0, 2*random.Int32N(2)),
+			Service: fmt.Sprint("service ", random.IntN(30)), Name: fmt.Sprint("name ", random.IntN(30)),
+		}, time.Millisecond<<random.IntN(15)
+		server := n.addTaggedSpan(series, random.Uint64N(2), duration)
+		expectSpan(series, duration, false)
+		if client >= 0 {
+			n.addEdge(client, server)
+			edge := traffic.Series{Kind: traffic.Edge, Service: series.Service, Name: n.log[client].service}
+			expectSpan(edge, duration, n.log[client].HasError() || n.log[server].HasError())
 		}
-		hasNames := now.Sub(s.namedAt[series]) >= traffic.NameLifetime
-		bin, count := s.random.IntN(9), 1+s.random.Uint32N(1<<31)
-		if hasNames {
-			s.namedAt[series] = now
-		}
-		addSpans(&report, series, hasNames, bin, count)
-		added := Totals{Seconds: 1}
-		added.Bins[bin] = uint64(count)
-		if series.Kind == traffic.Edge && series.Class != 0 {
-			series.Class, added.Bins[failedBin] = 0, uint64(count)
-		}
-		sum := s.expected[series]
-		sum.AddTotals(&added)
-		s.expected[series] = sum
+		client = server
 	}
-	return report
 }
 
-// sumTotals adds the totals of the series that simplify makes equal.
-func sumTotals(totals map[traffic.Series]Totals, simplify func(*traffic.Series)) map[traffic.Series]Totals {
+// sumBins adds the bins of the series that simplify makes equal.
+func sumBins(totals map[traffic.Series]Totals, simplify func(*traffic.Series)) map[traffic.Series]Totals {
 	sums := map[traffic.Series]Totals{}
 	for series, added := range totals {
 		simplify(&series)
-		sum := sums[series]
-		sum.AddTotals(&added)
-		sums[series] = sum
+		addToSeries(sums, series, Totals{Bins: added.Bins})
 	}
 	return sums
 }
@@ -128,17 +53,26 @@ func TestTotalsAreExactAndReplicasAgreeAcrossRestarts(t *testing.T) {
 	for sizeLimit, simplify := range map[int]func(*traffic.Series){
 		largeSizeLimit: func(*traffic.Series) {},
 		1_000_000:      func(series *traffic.Series) { series.Name = "" },
-		50_000:         func(series *traffic.Series) { series.Service, series.Name = "", "" },
+		10_000:         func(series *traffic.Series) { series.Service, series.Name = "", "" },
 	} {
-		reports := source{rand.New(rand.NewPCG(1, 2)), map[traffic.Series]model.Time{}, map[traffic.Series]Totals{}}
-		steady, restarted, previous := newReplica(t), newReplica(t), map[traffic.Series]Totals{}
+		c, random := newTestCluster(t, 1, 2), rand.New(rand.NewPCG(1, 2))
+		nodes := []*testNode{c.addNode(traffic.MaxSeriesLimit), c.addNode(traffic.MaxSeriesLimit)}
+		steady, restarted := c.shards[0][0], c.shards[0][1]
+		expected, previous := map[traffic.Series]Totals{}, map[traffic.Series]Totals{}
 		for index := range 150 {
-			now := startTime.Add(time.Duration(index) * 20 * time.Second)
-			report := reports.drawReport(now)
-			steady.applyReport(t, &report, now, sizeLimit)
-			restarted.applyReport(t, &report, now, sizeLimit)
-			if index%20 == 0 {
+			c.now, c.sizeLimit = startTime.Add(time.Duration(index)*20*time.Second), sizeLimit
+			c.isLogSlow = index < 149 && random.IntN(3) > 0
+			nodes[index%2].addRandomSpans(random, expected)
+			nodes[index%2].sendReports(random.IntN(5) == 0)
+			if index%20 == 1 {
+				for _, r := range c.shards[0] {
+					r.journalSize += largeSizeLimit
+					require.NoError(t, r.CompactRows(r, c.now, c.now))
+				}
+			}
+			if index%10 == 1 {
 				require.NoError(t, restarted.Load(restarted))
+				require.Equal(t, steady.GetUnnamedFrom(), restarted.GetUnnamedFrom())
 				current := restarted.readTotals(t)
 				for series, totals := range previous {
 					require.LessOrEqual(t, totals.Seconds, current[series].Seconds)
@@ -148,55 +82,78 @@ func TestTotalsAreExactAndReplicasAgreeAcrossRestarts(t *testing.T) {
 		}
 		require.Less(t, uint64(len(steady.rows)), steady.end, "expected a checkpoint")
 		require.Equal(t, steady.rows, restarted.rows)
-		require.Equal(t, sumTotals(reports.expected, simplify), sumTotals(restarted.readTotals(t), simplify))
-		require.Less(t, steady.size, sizeLimit+8*seriesSize)
-		require.Equal(t, sizeLimit == largeSizeLimit, len(steady.series) == len(steady.bindings) && len(previous) > 4000)
+		require.Equal(t, sumBins(expected, simplify), sumBins(restarted.readTotals(t), simplify))
+		require.Less(t, steady.size-steady.names.Len(), sizeLimit+8*counterSize)
+		require.Equal(t, sizeLimit == largeSizeLimit, len(previous) == len(expected))
 	}
 }
 
+func TestLargeCountsSurviveACheckpoint(t *testing.T) {
+	n := newTestCluster(t, 1, 1).addNode(traffic.MaxSeriesLimit)
+	n.addSpan("shop", "get", 0)
+	n.sendReports(false)
+	leader, counts := n.shards[0][0], traffic.Counts{Bins: [15]uint32{1<<32 - 1}, BinMask: 1}
+	const reportCount = 100_000
+	report := model.TrafficReport{Numbering: leader.numbering, Counts: traffic.AppendCounts(nil, 0, &counts)}
+	for range reportCount {
+		n.applyReport(n.shards[0], &report)
+	}
+	require.Less(t, len(leader.rows), reportCount, "expected a checkpoint")
+	require.NoError(t, leader.Load(leader))
+	require.EqualValues(t, 1+reportCount*(1<<32-1), n.readTotals()[traffic.Series{Service: "shop", Name: "get"}].Bins[0])
+}
+
 func TestFurtherNamesOfAServiceOverflow(t *testing.T) {
-	r, report := newReplica(t), model.TrafficReport{}
-	for index := range maxServiceSeries + 100 {
-		addSpans(&report, traffic.Series{Service: "flood", Name: fmt.Sprint(index)}, true, 0, 1)
+	c := newTestCluster(t, 1, 1)
+	for range 2 { // Each node has room for its own names.
+		n, first := c.addNode(traffic.MaxSeriesLimit), len(c.log)
+		for index := range traffic.MaxServiceIDs/2 + 50 {
+			n.addSpan("flood", fmt.Sprint(first+index), 0)
+		}
+		for index := range 16_000 { // This makes several pages.
+			n.addSpan("wide", fmt.Sprint(index), 0)
+		}
+		n.sendReports(false)
 	}
-	other := traffic.Series{Service: "shop", Name: "pay"}
-	addSpans(&report, other, true, 0, 1)
-	r.applyReport(t, &report, startTime, largeSizeLimit)
-	for index := range 12000 { // This makes several pages.
-		addSpans(&report, traffic.Series{Service: "wide", Name: fmt.Sprint(index)}, true, 0, 1)
-	}
-	r.applyReport(t, &report, startTime, largeSizeLimit)
-	totals := r.readTotals(t)
-	require.Len(t, totals, maxServiceSeries+2+12000)
-	require.EqualValues(t, 200, totals[traffic.Series{Service: "flood", Name: traffic.OverflowName}].Bins[0])
-	require.EqualValues(t, 2, totals[other].Bins[0])
+	totals := c.readTotals()
+	require.Greater(t, c.shards[0][0].size, pageTableSize)
+	require.Len(t, totals, traffic.MaxServiceIDs+1+16_000)
+	require.EqualValues(t, 100, totals[traffic.Series{Service: "flood", Name: traffic.OverflowName}].Bins[0])
+	require.EqualValues(t, 2, totals[traffic.Series{Service: "wide", Name: "0"}].Bins[0])
 }
 
 func TestOnlyIdleSeriesExpire(t *testing.T) {
 	idle, active := traffic.Series{Service: "shop", Name: "idle"}, traffic.Series{Service: "shop", Name: "active"}
-	edge := traffic.Series{Kind: traffic.Edge, Service: "shop", Name: "web"}
-	failedEdge, other := edge, traffic.Series{Service: model.OtherServices, Name: traffic.OverflowName}
-	failedEdge.Class = summary.NewClass(0, summary.ErrorStatus)
-	r := newReplica(t)
+	failed := traffic.Series{Class: summary.NewClass(0, summary.ErrorStatus), Service: "web", Name: "call"}
+	n := newTestCluster(t, 1, 1).addNode(traffic.MaxSeriesLimit)
+	n.isLogLost = true
+	n.addSpan("never named", "", 0)
+	n.sendReports(false)
+	n.isLogLost = false
+	var totals map[traffic.Series]Totals
 	for minute := range 90 {
-		var report model.TrafficReport
-		addSpans(&report, active, minute%10 == 0, 0, 1)
-		addSpans(&report, edge, minute%10 == 0, 0, 1)
-		if minute == 0 {
-			addSpans(&report, failedEdge, true, 0, 1)
-			addSpans(&report, traffic.Series{Service: "never named"}, false, 0, 1)
+		n.now = startTime.Add(time.Duration(minute) * time.Minute)
+		if minute == 0 { // These counters expire, but their series do not.
+			n.addEdge(n.addTaggedSpan(failed, 0, 0), n.addTaggedSpan(active, 1, time.Second))
 		}
-		if minute < 10 {
-			addSpans(&report, idle, minute == 0, 0, 1)
+		if minute < 20 {
+			n.addSpan(idle.Service, idle.Name, 0)
 		}
-		r.applyReport(t, &report, startTime.Add(time.Duration(minute)*time.Minute), largeSizeLimit)
-		if minute <= 70 {
-			require.Contains(t, r.readTotals(t), idle)
-		}
+		n.addEdge(n.addSpan("web", "call", 0), n.addSpan(active.Service, active.Name, 0))
+		previous := totals[active]
+		totals = n.reportSpans()
+		require.GreaterOrEqual(t, totals[active].Seconds, previous.Seconds)
+		require.Equal(t, minute < 80, totals[idle].Bins[0] > 0, minute)
 	}
 	require.Equal(t, map[traffic.Series]Totals{
-		active: {90, [15]uint64{90}}, edge: {91, [15]uint64{91, failedBin: 1}}, other: {1, [15]uint64{1}},
-	}, r.readTotals(t))
+		active:                         {Bins: [15]uint64{90, 9: 1}},
+		{Service: "web", Name: "call"}: {Bins: [15]uint64{90}},
+		{Kind: traffic.Edge, Service: "shop", Name: "web"}:         {Bins: [15]uint64{90, 4: 1, traffic.FailedBin: 1}},
+		{Service: model.OtherServices, Name: traffic.OverflowName}: {Bins: [15]uint64{1}},
+	}, sumBins(totals, func(*traffic.Series) {}))
+	require.Equal(t, 4, n.shards[0][0].numbering.Count)
+	n.addSpan(idle.Service, idle.Name, 0)
+	require.EqualValues(t, 1, n.reportSpans()[idle].Bins[0])
 }
 
 func TestReplicaThatIsBehindDoesNotAnswer(t *testing.T) {
@@ -207,15 +164,19 @@ func TestReplicaThatIsBehindDoesNotAnswer(t *testing.T) {
 // BenchmarkAddReport has reports with a third of 200,000 series, and includes the checkpoints.
 func BenchmarkAddReport(b *testing.B) {
 	const seriesCount = 200_000
-	r, random, reports := newReplica(b), rand.New(rand.NewPCG(1, 2)), make([]model.TrafficReport, 4)
-	for _, index := range random.Perm(seriesCount) {
-		series := traffic.Series{Service: fmt.Sprint("service-", index%1400), Name: fmt.Sprint("GET /operation/", index)}
-		addSpans(&reports[0], series, true, 0, 1)
-		addSpans(&reports[1+index%3], series, false, index%8, 2)
+	n := newTestCluster(b, 1, 1).addNode(traffic.MaxSeriesLimit)
+	for index := range seriesCount {
+		n.addSpan(fmt.Sprint("service-", index%1400), fmt.Sprint("GET /operation/", index), 0)
 	}
-	r.applyReport(b, &reports[0], startTime, largeSizeLimit)
-	for index := 0; b.Loop(); index++ {
-		r.applyReport(b, &reports[1+index%3], startTime, largeSizeLimit)
+	n.sendReports(false)
+	report := model.TrafficReport{Numbering: n.shards[0][0].numbering}
+	for index := range seriesCount / 3 {
+		counts := traffic.Counts{Seconds: 1, BinMask: 1 << (index % 8)}
+		counts.Bins[index%8] = 2
+		report.Counts = traffic.AppendCounts(report.Counts, 2, &counts)
+	}
+	for b.Loop() {
+		n.applyReport(n.shards[0], &report)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/(seriesCount/3), "ns/series")
 }

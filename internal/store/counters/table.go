@@ -1,40 +1,35 @@
 // Package counters has one shard's cumulative traffic counters: the sums of the reports of package traffic.
 //
 // The counters are in memory. Their durable form is a sequence of rows: a checkpoint, and then one row for each later
-// report. The state is a pure function of those rows, so it is equal on all replicas and after a restart.
+// report or list of names. The state is a pure function of those rows, so it is equal on all replicas and after a
+// restart.
 //
-// A report names a series only every traffic.NameLifetime, and otherwise has its key. A series for which the table has
-// no room becomes an alias of its service's overflow series. If there is no room for that either, its counts go to
-// the overflow series of model.OtherServices, whose kind and class the key tells. So the totals are always exact.
+// Each traffic.ID has a counter, whose number is its index. A new one is unnamed, and hidden from reads, until the
+// leader has read its example. Counters with equal names are one series. An ID for which the table has no room gets the
+// number of its service's overflow counter or, without room for that, of model.OtherServices. So the totals are exact.
 package counters
 
 import (
+	"math"
 	"math/bits"
-	"math/rand/v2"
 	"strings"
 	"time"
 
 	"flowdedup/internal/assembly/traffic"
+	"flowdedup/internal/otlp/summary"
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/platform/prefetch"
 )
 
 const (
-	// lifetime is the time for which a series outlasts its newest names. It has then been idle for an hour.
-	lifetime = time.Hour + traffic.NameLifetime
-	// maxServiceSeries bounds the series of one service, apart from its overflow series.
-	maxServiceSeries = 1 << 14
+	// A counter expires at the start of the lifetimePeriodCount-th period after that of its last spans.
+	periodLength        = 20 * time.Minute
+	lifetimePeriodCount = 4
 
 	// These estimates of memory, in bytes, decide which series overflow, so they are part of the format.
-	aliasSize   = 64
-	seriesSize  = aliasSize + 160
-	serviceSize = 64
+	counterSize = 120
+	serviceSize = 32
 
-	totalsPageLength = 256
-	// batchSize is the number of additions whose cache misses overlap.
-	batchSize = 32
-	// failedBin is the element of Totals.Bins in which an edge counts its failed calls. No duration has it.
-	failedBin = traffic.MaxBinCount - 1
+	pageLength = 256
 )
 
 // Totals is the cumulative form of traffic.Counts.
@@ -44,7 +39,7 @@ type Totals struct {
 }
 
 // GetFailedCount returns the failed calls of an edge.
-func (t *Totals) GetFailedCount() uint64 { return t.Bins[failedBin] }
+func (t *Totals) GetFailedCount() uint64 { return t.Bins[traffic.FailedBin] }
 
 // AddTotals adds other to t.
 func (t *Totals) AddTotals(other *Totals) {
@@ -54,188 +49,202 @@ func (t *Totals) AddTotals(other *Totals) {
 	}
 }
 
-// normalizeKey gives the failed and the other calls of an edge one series, so that they expire together.
-func normalizeKey(key traffic.Key) traffic.Key {
-	if key.GetKind() == traffic.Edge {
-		return key.ClearClass()
-	}
-	return key
+// period counts periodLength since the Unix epoch, and wraps around.
+type period int16
+
+func getPeriod(t model.Time) period { return period(int64(t) / periodLength.Milliseconds()) }
+
+// counter has what a report changes.
+type counter struct {
+	seconds float64
+	// bins has the lowest 16 bits of the counts, and table.carries the rest.
+	bins   [traffic.MaxBinCount]uint16
+	usedIn period
 }
 
-// binding assigns a key to a series: its own, or as an alias an overflow series.
-type binding struct {
-	key     traffic.Key
-	namedAt model.Time
-	series  int32
+// description has the other fields of a counter. key and nameEnd are zero while it is unnamed.
+type description struct {
+	id  traffic.ID
+	key traffic.Key
+	// nameEnd is the end of its result of traffic.AppendSeries in table.names.
+	nameEnd uint32
+	// isDetached is true if the example was lost. The ID then gets another counter.
+	isDetached, hasCarries bool
 }
 
-// slot repeats a binding, so that an addition reads nothing else. It is empty if bindingNumber is zero.
-type slot struct {
-	key    traffic.Key
-	series int32
-	// bindingNumber is one more than the index of the binding.
-	bindingNumber int32
+// page has consecutive counters. Growing one array of them would copy most of the table each time.
+type page struct {
+	counters     [pageLength]counter
+	descriptions [pageLength]description
 }
 
-// seriesEntry has the indexes of a series' own binding, and of its result of traffic.AppendSeries in table.names.
-type seriesEntry struct{ binding, nameOffset int32 }
+// service has the number of a service's counters, and one more than the number of one that has its name, or zero.
+type service struct{ counterCount, namedNumber int32 }
 
-type addition struct {
-	key    traffic.Key
-	series int32
-	counts traffic.Counts
+// pendingName belongs to an unnamed counter. anchor is the start of the interval that has declared it.
+type pendingName struct {
+	example traffic.Example
+	anchor  model.Time
 }
 
-// table only grows. It has no pointer for each series, which the garbage collector would follow.
+// table only grows. It has no pointer for each counter, which the garbage collector would follow.
 type table struct {
-	// slots is a hash table with linear probing, at most half full. seed keeps clients from choosing long probe sequences.
-	slots    []slot
-	seed     uint64
-	bindings []binding
-	// totalsPages has the Totals of series. Growing one array of them would copy most of the table each time.
-	series        []seriesEntry
-	totalsPages   []*[totalsPageLength]Totals
-	names         strings.Builder
-	serviceCounts map[string]int
+	numbering model.TrafficNumbering
+	pages     []*page
+	// numbers has the counter of each traffic.ID.GetHash.
+	numbers  map[uint64]int32
+	carries  map[int32]*[traffic.MaxBinCount]uint64
+	services map[summary.ServiceHash]service
+	names    strings.Builder
+	// pending belongs to the last counters. unnamedFrom is its lowest anchor, or zero.
+	pending     []pendingName
+	unnamedFrom model.Time
 	// size is the sum of the estimates of memory.
-	size  int
-	batch [batchSize]addition
+	size int
 }
 
 func newTable() *table {
-	return &table{slots: make([]slot, 16), seed: rand.Uint64() | 1, serviceCounts: map[string]int{}}
+	return &table{
+		numbers: map[uint64]int32{}, carries: map[int32]*[traffic.MaxBinCount]uint64{},
+		services: map[summary.ServiceHash]service{},
+	}
 }
 
-func (t *table) getHome(key traffic.Key) uint64 {
-	return uint64(key) * t.seed >> bits.LeadingZeros64(uint64(len(t.slots)-1))
+func (t *table) getCounter(number int) *counter {
+	return &t.pages[uint(number)/pageLength].counters[uint(number)%pageLength]
 }
 
-// findSlot returns the slot that has key, or the empty one in which it belongs.
-func (t *table) findSlot(key traffic.Key) *slot {
-	for index := t.getHome(key); ; index = (index + 1) & uint64(len(t.slots)-1) {
-		if found := &t.slots[index]; found.key == key || found.bindingNumber == 0 {
-			return found
+func (t *table) getDescription(number int) *description {
+	return &t.pages[uint(number)/pageLength].descriptions[uint(number)%pageLength]
+}
+
+func (t *table) getNamedCount() int { return t.numbering.Count - len(t.pending) }
+
+// getDigestTerm returns the part of model.TrafficNumbering.Digest that a counter contributes.
+func (t *table) getDigestTerm(number int) uint64 {
+	source := t.getDescription(number)
+	if source.isDetached {
+		return 0
+	}
+	high, low := bits.Mul64(source.id.GetHash(), uint64(2*number+1)*0x9e3779b97f4a7c15)
+	return high ^ low
+}
+
+// hasNumbering reports whether the numbers that were valid under earlier still are.
+func (t *table) hasNumbering(earlier model.TrafficNumbering) bool {
+	if earlier.Count <= 0 || earlier.Count > t.numbering.Count {
+		return earlier.Count == 0
+	}
+	for number := earlier.Count; number < t.numbering.Count; number++ {
+		earlier.Digest += t.getDigestTerm(number)
+	}
+	return earlier.Digest == t.numbering.Digest
+}
+
+// addCounter returns the number of a new, unnamed counter.
+func (t *table) addCounter(declaration *traffic.Declaration, anchor model.Time) int {
+	number, owner := t.numbering.Count, t.services[declaration.Service]
+	if number%pageLength == 0 {
+		t.pages = append(t.pages, new(page))
+	}
+	if owner.counterCount == 0 {
+		t.size += serviceSize
+	}
+	owner.counterCount++
+	t.getDescription(number).id, t.getCounter(number).usedIn = declaration.ID, getPeriod(anchor)
+	t.services[declaration.Service], t.numbers[declaration.GetHash()] = owner, int32(number)
+	t.numbering = model.TrafficNumbering{Count: number + 1, Digest: t.numbering.Digest + t.getDigestTerm(number)}
+	t.pending, t.size = append(t.pending, pendingName{declaration.Example, anchor}), t.size+counterSize
+	t.holdAnchor(anchor)
+	return number
+}
+
+func (t *table) holdAnchor(anchor model.Time) {
+	if t.unnamedFrom == 0 || anchor < t.unnamedFrom {
+		t.unnamedFrom = anchor
+	}
+}
+
+// findOrAddCounter returns the number of the counter that gets the counts of declaration. The last quarter of sizeLimit
+// is for overflow counters. isFinal is false if a declaration with an example may get another number.
+func (t *table) findOrAddCounter(
+	declaration traffic.Declaration, anchor model.Time, sizeLimit int,
+) (number int, isFinal bool) {
+	if found, isKnown := t.numbers[declaration.GetHash()]; isKnown {
+		return int(found), true
+	}
+	hasExample := declaration.Example.Position.Stream != 0
+	switch {
+	case declaration.Service == traffic.OtherServices:
+		return t.addCounter(&declaration, anchor), true
+	case t.size >= sizeLimit:
+		declaration.Subject, declaration.Service = traffic.OverflowSubject, traffic.OtherServices
+	case declaration.Subject == traffic.OverflowSubject, hasExample && t.size < sizeLimit-sizeLimit/4 &&
+		t.services[declaration.Service].counterCount < traffic.MaxServiceIDs:
+		return t.addCounter(&declaration, anchor), true
+	default:
+		declaration.Subject = traffic.OverflowSubject
+	}
+	number, _ = t.findOrAddCounter(declaration, anchor, sizeLimit)
+	return number, hasExample
+}
+
+// addReport takes the start of the report's interval, and returns model.TrafficNumbers.Numbers.
+func (t *table) addReport(report *model.TrafficReport, start model.Time, sizeLimit int) (replies []uint32, _ error) {
+	var declared []int
+	fields := traffic.Decoder{Data: report.Declarations}
+	for len(fields.Data) > 0 {
+		declaration := fields.ReadDeclaration()
+		if fields.Err != nil {
+			return nil, fields.Err
+		}
+		number, isFinal := t.findOrAddCounter(declaration, start, sizeLimit)
+		declared, replies = append(declared, number), append(replies, 0)
+		if isFinal {
+			replies[len(replies)-1] = uint32(number + 1)
 		}
 	}
-}
-
-func (t *table) addBinding(added binding) {
-	t.bindings, t.size = append(t.bindings, added), t.size+aliasSize
-	first := len(t.bindings) - 1
-	if 2*len(t.bindings) > len(t.slots) {
-		t.slots, first = make([]slot, 2*len(t.slots)), 0
-	}
-	for offset, inserted := range t.bindings[first:] {
-		*t.findSlot(inserted.key) = slot{inserted.key, inserted.series, int32(first + offset + 1)}
-	}
-}
-
-// addSeries returns the index of series, whose key has no binding yet.
-func (t *table) addSeries(key traffic.Key, series *traffic.Series, namedAt model.Time) int32 {
-	index, name := int32(len(t.series)), traffic.AppendSeries(make([]byte, 0, 128), series)
-	t.series = append(t.series, seriesEntry{binding: int32(len(t.bindings)), nameOffset: int32(t.names.Len())})
-	if index%totalsPageLength == 0 {
-		t.totalsPages = append(t.totalsPages, new([totalsPageLength]Totals))
-	}
-	t.names.Write(name)
-	t.size += seriesSize - aliasSize + len(name)
-	t.addBinding(binding{key, namedAt, index})
-	count := t.serviceCounts[series.Service]
-	if count == 0 {
-		t.size += serviceSize + len(series.Service)
-	}
-	t.serviceCounts[strings.Clone(series.Service)] = count + 1
-	return index
-}
-
-func (t *table) getTotals(series int32) *Totals {
-	return &t.totalsPages[series/totalsPageLength][series%totalsPageLength]
-}
-
-func (t *table) getName(series int32) string {
-	end := t.names.Len()
-	if int(series)+1 < len(t.series) {
-		end = int(t.series[series+1].nameOffset)
-	}
-	return t.names.String()[t.series[series].nameOffset:end]
-}
-
-// nameSeries binds the key of series, or renews its binding. The last quarter of sizeLimit is for overflow series and
-// aliases. It returns the index of the series that gets the counts, or false if there is no room for the binding.
-func (t *table) nameSeries(series traffic.Series, now model.Time, sizeLimit int) (index int32, isBound bool) {
-	if series.Kind == traffic.Edge {
-		series.Class = 0
-	}
-	key := series.GetKey()
-	if found := t.findSlot(key); found.bindingNumber != 0 {
-		for _, renewed := range [...]*binding{&t.bindings[found.bindingNumber-1], t.getOwnBinding(found.series)} {
-			renewed.namedAt = max(renewed.namedAt, now)
+	numberedCount, now := min(report.Numbering.Count, t.numbering.Count), getPeriod(start)
+	return replies, traffic.VisitCounts(report.Counts, numberedCount+len(declared), func(number int, added *traffic.Counts) {
+		if number >= numberedCount {
+			number = declared[number-numberedCount]
 		}
-		return found.series, true
-	}
-	if t.size >= sizeLimit {
-		return 0, false
-	}
-	if series.Name == traffic.OverflowName ||
-		t.size < sizeLimit-sizeLimit/4 && t.serviceCounts[series.Service] < maxServiceSeries {
-		return t.addSeries(key, &series, now), true
-	}
-	series.Name = traffic.OverflowName
-	index, _ = t.nameSeries(series, now, sizeLimit)
-	t.addBinding(binding{key, now, index})
-	return index, true
-}
-
-func (t *table) getOwnBinding(series int32) *binding { return &t.bindings[t.series[series].binding] }
-
-// findSeries returns the index of the series that gets the counts of key.
-func (t *table) findSeries(key traffic.Key, now model.Time) int32 {
-	if found := t.findSlot(key); found.bindingNumber != 0 {
-		return found.series
-	}
-	other := traffic.Series{
-		Kind: key.GetKind(), Class: key.GetClass(), Service: model.OtherServices, Name: traffic.OverflowName,
-	}
-	index, _ := t.nameSeries(other, now, t.size+1)
-	return index
-}
-
-// addReport takes the start of the report's interval.
-func (t *table) addReport(report *model.TrafficReport, now model.Time, sizeLimit int) error {
-	err := traffic.VisitSeries(report.Series, func(series traffic.Series) { t.nameSeries(series, now, sizeLimit) })
-	if err != nil {
-		return err
-	}
-	count := 0
-	err = traffic.VisitCounts(report.Counts, func(key traffic.Key, counts *traffic.Counts) {
-		prefetch.LoadValue(&t.slots[t.getHome(normalizeKey(key))])
-		t.batch[count].key, t.batch[count].counts = key, *counts
-		count++
-		if count == batchSize {
-			t.addBatch(t.batch[:], now)
-			count = 0
+		target := t.getCounter(number)
+		target.seconds += added.Seconds
+		if now-target.usedIn > 0 {
+			target.usedIn = now
+		}
+		for mask := added.BinMask; mask != 0; mask &= mask - 1 {
+			bin := bits.TrailingZeros16(mask)
+			t.addToBin(number, &target.bins[bin], bin, uint64(added.Bins[bin]))
 		}
 	})
-	t.addBatch(t.batch[:count], now)
-	return err
 }
 
-func (t *table) addBatch(batch []addition, now model.Time) {
-	for index := range batch {
-		batch[index].series = t.findSeries(normalizeKey(batch[index].key), now)
-		prefetch.LoadValue(t.getTotals(batch[index].series))
+// addToBin takes the address of the element bin of the counter's bins.
+func (t *table) addToBin(number int, lowBits *uint16, bin int, count uint64) {
+	count += uint64(*lowBits)
+	*lowBits = uint16(count)
+	if count > math.MaxUint16 {
+		t.addCarry(number, bin, count)
 	}
-	for index := range batch {
-		added := &batch[index]
-		totals, callCount := t.getTotals(added.series), uint64(0)
-		totals.Seconds += added.counts.Seconds
-		for mask := added.counts.BinMask; mask != 0; mask &= mask - 1 {
-			bin := bits.TrailingZeros16(mask)
-			totals.Bins[bin] += uint64(added.counts.Bins[bin])
-			callCount += uint64(added.counts.Bins[bin])
-		}
-		if added.key != normalizeKey(added.key) {
-			totals.Bins[failedBin] += callCount
-		}
+}
+
+func (t *table) addCarry(number, bin int, count uint64) {
+	if target := t.getDescription(number); !target.hasCarries {
+		target.hasCarries, t.carries[int32(number)] = true, new([traffic.MaxBinCount]uint64)
+	}
+	t.carries[int32(number)][bin] += count &^ math.MaxUint16
+}
+
+// addTotalsOf adds the counter number to totals.
+func (t *table) addTotalsOf(number int, totals *Totals) {
+	source := t.getCounter(number)
+	totals.Seconds += source.seconds
+	for bin, count := range &source.bins {
+		totals.Bins[bin] += uint64(count)
+	}
+	if t.getDescription(number).hasCarries {
+		totals.AddTotals(&Totals{Bins: *t.carries[int32(number)]})
 	}
 }

@@ -23,7 +23,7 @@ var listRead = registry.NewRead("exemplar.List", listExemplars)
 // Exemplar is a span of a stored trace.
 type Exemplar struct {
 	_ struct{} `cbor:",toarray"`
-	// Series is the key of the span's operation, or that of its edge with the class zero.
+	// Series is the key of the span's operation, or that of its edge.
 	Series   traffic.Key
 	Trace    model.TraceKey
 	Duration time.Duration

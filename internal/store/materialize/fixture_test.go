@@ -99,9 +99,9 @@ func (f *fixture) reportPartitions(partitions ...model.Partition) {
 			}
 		}
 		time.Sleep(time.Duration(shard) * f.shardDelay)
-		cursors, err := f.Client.SubmitReport(f.t.Context(), shard, report)
+		result, err := f.Client.SubmitReport(f.t.Context(), shard, report)
 		require.NoError(f.t, err)
-		require.Equal(f.t, slices.Repeat([]model.Time{starts.To}, len(partitions)), cursors)
+		require.Equal(f.t, slices.Repeat([]model.Time{starts.To}, len(partitions)), result.Cursors)
 	}
 	f.reported = starts.To
 }

@@ -124,6 +124,8 @@ type Service struct {
 	// chunkSlots bounds the chunks of large traces in memory.
 	chunkSlots    *semaphore.Weighted
 	ledShardCount atomic.Int32
+	// namingSlot bounds the examples of traffic counters that are expanded in memory.
+	namingSlot chan struct{}
 	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
 	lateCursors []atomic.Int64
 	rejected    rejectedTraces
@@ -150,6 +152,7 @@ func New(config Config) *Service {
 			prometheus.ExponentialBuckets(1<<10, 4, 6)),
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
+	s.namingSlot = make(chan struct{}, 1)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
 	s.searches = make(chan *containerSearch, s.settings.ShardCount)
 	s.linkFetcher, s.keptFetcher = newFetcher(s, true), newFetcher(s, true)
@@ -228,6 +231,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("search index", func(ctx context.Context) error {
 		return search.RunIndexer(ctx, w.shard, w.config.Metadata, w.recentTerms)
 	})
+	startWorker("traffic names", w.runTrafficNames)
 	startWorker("late marks", w.runLateMarks)
 	startWorker("merges", w.shard.RunMerges)
 	startWorker("retention", w.runRetention)

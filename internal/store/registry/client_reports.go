@@ -41,22 +41,22 @@ type reportContent struct {
 	Traffic *model.TrafficReport `cbor:",omitempty"`
 }
 
-// SubmitReport applies report to shard, and returns the resulting cursor of each of report.Partitions.
-// A report with content applies only if all of these cursors equal report.Range.From. A report
+// SubmitReport applies report to shard.
+// A report with content applies only if the cursors of all its partitions equal report.Range.From. A report
 // without content advances each cursor that is in report.Range.
-func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) ([]model.Time, error) {
-	var cursors []model.Time
+func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) (model.ReportResult, error) {
+	var last model.ReportResult
 	allowsExternalParents := report.Range.From >= c.view.GetState().GetStoredMarksStart()
 	for _, part := range splitReport(report, allowsExternalParents, groupMatches(c.view.GetState(), report.Matches)) {
 		current := c.view.GetState()
 		part.Acknowledged, part.CountsLimit = min(current.Reported, report.Range.From), getCountsLimit(current, shard)
 		result, err := c.proposeCommand(ctx, shard, reportCommand, part)
 		if err != nil {
-			return nil, err
+			return model.ReportResult{}, err
 		}
-		cursors = result.Cursors
+		last = model.ReportResult{Cursors: result.Cursors, Traffic: result.Traffic}
 	}
-	return cursors, nil
+	return last, nil
 }
 
 func splitReport(report *model.Report, allowsExternalParents bool, matches []*ruleMatches) []reportPart {

@@ -36,6 +36,7 @@ const (
 	pinLateCommand
 	searchSegmentCommand
 	admitMatchesCommand
+	nameTrafficCommand
 	commandKindEnd
 )
 

@@ -60,9 +60,9 @@ func makeReport(start model.Time, flowCount int, partitions ...model.Partition) 
 }
 
 func (f *fixture) submitReport(report *model.Report) []model.Time {
-	cursors, err := f.Client.SubmitReport(f.t.Context(), 0, report)
+	result, err := f.Client.SubmitReport(f.t.Context(), 0, report)
 	require.NoError(f.t, err)
-	return cursors
+	return result.Cursors
 }
 
 func (f *fixture) submitEmptyReport(to model.Time) {

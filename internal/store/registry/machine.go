@@ -98,6 +98,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.addSearchSegment)
 	case admitMatchesCommand:
 		result = applyBody(m, body, m.admitMatches)
+	case nameTrafficCommand:
+		result = applyBody(m, body, m.nameTraffic)
 	case pinCommand:
 		result = applyBody(m, body, m.pinTrace)
 	case pinLateCommand:

@@ -90,6 +90,8 @@ type commandResult struct {
 	Cursors      []model.Time `cbor:",omitempty"`
 	GrantedCount int          `cbor:",omitempty"`
 	HasMore      bool         `cbor:",omitempty"`
+	// Traffic accompanies Cursors.
+	Traffic *model.TrafficNumbers `cbor:",omitempty"`
 	// Rejection is the reason for which the command had no effect.
 	Rejection string `cbor:",omitempty"`
 }

@@ -38,16 +38,18 @@ func (m *machine) applyReport(part reportPart) commandResult {
 		}
 		isNext = isNext && m.cursors[partition] == part.Range.From
 	}
-	isApplied := len(part.Content) == 0 || (isNext && m.applyContent(&part))
-	cursors := make([]model.Time, 0, len(part.Partitions))
+	result, isApplied := commandResult{Cursors: make([]model.Time, 0, len(part.Partitions))}, len(part.Content) == 0
+	if !isApplied && isNext {
+		result.Traffic, isApplied = m.applyContent(&part)
+	}
 	for _, partition := range part.Partitions {
 		if isApplied && part.Range.Contains(m.cursors[partition]) {
 			m.cursors[partition] = part.Range.To
 		}
-		cursors = append(cursors, m.cursors[partition])
+		result.Cursors = append(result.Cursors, m.cursors[partition])
 	}
 	m.updateReported(part.CountsLimit)
-	return commandResult{Cursors: cursors}
+	return result
 }
 
 func (m *machine) updateReported(countsLimit int) {
@@ -57,24 +59,24 @@ func (m *machine) updateReported(countsLimit int) {
 		m.foldJournal(countsLimit)
 		m.deleteRows(stagingTable, model.TimeRange{To: reported})
 	}
-	m.compactTraffic()
+	m.compactTraffic(previous)
 }
 
-// applyContent stages part or, if it is the last one, applies the report. It returns whether the
-// report was applied.
-func (m *machine) applyContent(part *reportPart) bool {
+// applyContent stages part or, if it is the last one, applies the report. numbers is the
+// reply to its traffic.
+func (m *machine) applyContent(part *reportPart) (numbers *model.TrafficNumbers, isApplied bool) {
 	getStagingKey := func(index int) key {
 		return newKey(stagingTable).addTime(part.Range.From).addInteger(part.Digest).addInteger(uint64(index))
 	}
 	if part.Index < part.LastIndex {
 		m.batch.Set(getStagingKey(part.Index), part.Content)
-		return false
+		return nil, false
 	}
 	var data []byte
 	for index := range part.LastIndex {
 		staged := m.getRow(getStagingKey(index))
 		if staged == nil {
-			return false
+			return nil, false
 		}
 		data = append(data, staged...)
 	}
@@ -83,18 +85,21 @@ func (m *machine) applyContent(part *reportPart) bool {
 	}
 	var content reportContent
 	m.decodeValue(part.Content, &content)
+	numbers = m.applyTraffic(part, content.Traffic)
+	if numbers != nil && numbers.IsStale {
+		return numbers, false
+	}
 	bucket := m.settings.GetBucket(part.Range.From).From
 	totals := m.applyClaims(part.Range.From, content.Claims)
 	totals.SpanCount = content.SpanCount
 	m.applyMatches(content.Matches)
-	m.applyTraffic(part, content.Traffic)
 	m.addLateCounts(bucket, content.Late)
 	for _, late := range content.Late {
 		totals.LateSpanCount += late.SpanCount
 		totals.LateErrorCount += late.ErrorCount
 	}
 	m.addTotals(bucket, totals)
-	return true
+	return numbers, true
 }
 
 // applyClaims counts the packed claims of one report, and enqueues those that are the first of their flow.

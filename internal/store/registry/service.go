@@ -46,6 +46,7 @@ func New(config Config) *Service {
 		s.shards = append(s.shards, shard)
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
+	handleMethod(s, t, queryTrafficMethod, (*Shard).queryTraffic)
 	handleMethod(s, t, findContainersMethod, (*Shard).findContainers)
 	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
 	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).findTraces)

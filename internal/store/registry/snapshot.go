@@ -101,7 +101,7 @@ func (s *ShardState) updateProgress() {
 	for _, anchor := range s.QueueHeads {
 		s.Progress.Cursor = min(s.Progress.Cursor, anchor)
 	}
-	s.Progress.Cursor = min(s.Progress.Cursor, cmp.Or(s.UnjudgedFrom, noAnchor))
+	s.Progress.Cursor = min(s.Progress.Cursor, cmp.Or(s.UnjudgedFrom, noAnchor), cmp.Or(s.UnnamedFrom, noAnchor))
 }
 
 func (s *Snapshot) recordError(err error) { s.err = cmp.Or(s.err, err) }

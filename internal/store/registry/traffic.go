@@ -3,6 +3,8 @@ package registry
 import (
 	"context"
 
+	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/counters"
 )
@@ -14,10 +16,15 @@ const (
 	trafficMemoryFactor = 2
 	minTrafficSize      = 1 << 20
 	maxSmallTrafficSize = 8 << 20
-	maxTotalTrafficSize = 256 << 20
+	maxTotalTrafficSize = 192 << 20
 )
 
-var listTrafficMethod = newReadMethod[uint64, counters.Page]("registry.ListTraffic")
+var (
+	listTrafficMethod  = newReadMethod[uint64, counters.Page]("registry.ListTraffic")
+	queryTrafficMethod = method[*model.TrafficQuery, *model.TrafficNumbers]{
+		Name: "registry.QueryTraffic", Lane: transport.BulkLane,
+	}
+)
 
 // trafficRows implements counters.Rows.
 type trafficRows struct{ *machine }
@@ -44,17 +51,60 @@ func (r trafficRows) ScanRows(visit func(row []byte)) {
 
 func (m *machine) loadTraffic() { m.recordError(m.traffic.Load(trafficRows{m})) }
 
-// applyTraffic takes reportContent.Traffic.
-func (m *machine) applyTraffic(part *reportPart, report *model.TrafficReport) {
-	if report != nil {
-		sizeLimit := min(max(trafficMemoryFactor*part.CountsLimit, minTrafficSize),
-			max(maxTotalTrafficSize/m.settings.ShardCount, maxSmallTrafficSize))
-		m.recordError(m.traffic.AddReport(trafficRows{m}, report, part.Range.From, sizeLimit))
+// applyTraffic takes reportContent.Traffic, and returns nil if that is.
+func (m *machine) applyTraffic(part *reportPart, report *model.TrafficReport) *model.TrafficNumbers {
+	if report == nil {
+		return nil
 	}
+	sizeLimit := min(max(trafficMemoryFactor*part.CountsLimit, minTrafficSize),
+		max(maxTotalTrafficSize/m.settings.ShardCount, maxSmallTrafficSize))
+	numbers, err := m.traffic.AddReport(trafficRows{m}, report, part.Range.From, sizeLimit)
+	m.recordError(err)
+	m.State.UnnamedFrom = m.traffic.GetUnnamedFrom()
+	return numbers
 }
 
-func (m *machine) compactTraffic() {
-	m.recordError(m.traffic.CompactRows(trafficRows{m}, m.State.Progress.Reported))
+func (m *machine) nameTraffic(names counters.Names) commandResult {
+	m.recordError(m.traffic.AddNames(trafficRows{m}, &names))
+	m.State.UnnamedFrom = m.traffic.GetUnnamedFrom()
+	return commandResult{}
+}
+
+// compactTraffic takes the Progress.Reported before the command.
+func (m *machine) compactTraffic(previous model.Time) {
+	m.recordError(m.traffic.CompactRows(trafficRows{m}, previous, m.State.Progress.Reported))
+}
+
+// ListUnnamedTraffic returns the traffic counters that wait for NameTraffic. It follows WaitUntil.
+func (s *Shard) ListUnnamedTraffic() *counters.UnnamedList { return s.machine.traffic.ListUnnamed() }
+
+// NameTraffic commits the names of list, whose examples have been read. It has no effect if list is outdated.
+func (s *Shard) NameTraffic(ctx context.Context, list *counters.UnnamedList) error {
+	for _, names := range list.BuildNames() {
+		_, err := s.proposeOwnCommand(ctx, consensus.AttachedRows{}, encodeCommand(nameTrafficCommand, names))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryTraffic needs no read barrier on a leader, because a report is checked against its numbering.
+func (s *Shard) queryTraffic(ctx context.Context, query *model.TrafficQuery) (*model.TrafficNumbers, error) {
+	if !s.group.GetStatus().IsLeader {
+		if err := s.group.WaitForReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	current, _ := s.machine.watchState()
+	return s.machine.traffic.AnswerQuery(query, current.Progress.Reported), nil
+}
+
+// QueryTraffic returns the reply of shard to query. It needs model.FormatVersion6.
+func (c *Client) QueryTraffic(
+	ctx context.Context, shard model.Shard, query *model.TrafficQuery,
+) (*model.TrafficNumbers, error) {
+	return callShard(ctx, c, queryTrafficMethod, shard, query)
 }
 
 // listTraffic returns counters that are at least as new as s.

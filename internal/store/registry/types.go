@@ -222,6 +222,8 @@ type ShardState struct {
 	FoldCount uint64
 	// TrafficRowEnd is the number of the next row of the traffic counters.
 	TrafficRowEnd uint64 `cbor:",omitempty"`
+	// UnnamedFrom is counters.Store.GetUnnamedFrom.
+	UnnamedFrom model.Time `cbor:",omitempty"`
 	// LossTime identifies the last loss of applied commands, from model.FormatVersion6 on. It is zero if there was none.
 	LossTime model.Time `cbor:",omitempty"`
 	// NewestFoldedBucket is the last bucket that has entries in the counts table.
