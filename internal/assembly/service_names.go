@@ -63,8 +63,9 @@ func (r *reporter) queryServiceNames(
 }
 
 // listLateCounts returns the counts of services in the interval at start with their names, in the order of their
-// hashes. For a service that the shard has not named, it reads each index at most once, whatever the cache holds. A name
-// is empty if its index has been released, which means that every shard has already applied another owner's report.
+// hashes. For a service that the shard has not named, it reads each index at most once, whatever the cache holds. A
+// name is empty if its index has been released, which means that every shard has already applied another owner's
+// report.
 func (r *reporter) listLateCounts(
 	ctx context.Context, services map[summary.ServiceHash]*lateService, start model.Time,
 ) (counts []model.LateCount, _ error) {

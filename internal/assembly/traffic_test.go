@@ -148,15 +148,16 @@ func (c *testCluster) applyTraffic(
 		series, reply.Numbers = append(series, known.series[number-1]), append(reply.Numbers, number)
 	}
 	totals := map[traffic.Key]trafficTotal{}
-	assert.NoError(c.t, traffic.VisitCounts(report.Counts, len(series), func(number int, counts *traffic.Counts) {
+	err := traffic.VisitCounts(report.Counts, len(series), func(number int, counts *traffic.Counts) {
 		total := totals[series[number].GetKey()]
 		for bin, count := range counts.Bins {
 			total[bin] += count * uint32(counts.BinMask>>bin&1)
 		}
 		totals[series[number].GetKey()] = total
-	}))
+	})
 	applied.Counts, _ = json.Marshal(totals)
 	reply.Numbering.Count = len(known.series)
+	assert.NoError(c.t, err)
 	return applied, reply
 }
 
@@ -177,7 +178,8 @@ func (c *testCluster) describeSeries(
 	}
 	name, isFound := examples[example][sought]
 	assert.True(c.t, isFound || declaration.Service == traffic.OtherServices, "the example lacks %v", declaration.ID)
-	series := traffic.Series{Kind: declaration.Kind, Class: declaration.Class, Service: name, Name: formatSpanName(sought.label)}
+	series := traffic.Series{Kind: declaration.Kind, Class: declaration.Class, Service: name}
+	series.Name = formatSpanName(sought.label)
 	if declaration.Kind == traffic.Edge {
 		series.Name = name
 		for service := range c.history.services {

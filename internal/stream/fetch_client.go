@@ -144,12 +144,6 @@ func (r *fragmentRead) addPending(fragment pendingFragment) {
 	r.fragmentCount, r.lastStreamID = r.fragmentCount+1, max(r.lastStreamID, id)
 }
 
-func (r *fragmentRead) releaseBuffers() {
-	for _, buffer := range r.buffers {
-		bufferpool.Put(buffer)
-	}
-}
-
 // getSizeShare returns the size limit for fragmentCount fragments from streamCount streams.
 func (r *fragmentRead) getSizeShare(streamCount, fragmentCount int) int {
 	if r.fragmentCount == 1 && !r.isForClient {

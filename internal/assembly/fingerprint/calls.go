@@ -7,8 +7,8 @@ import (
 )
 
 // IterateDistinctSpans follows Compute for the same spans. It yields the index of each span that is no copy of an
-// earlier one, and that of its caller or -1. Only a server or consumer span has a caller: the first client or producer span
-// that shares its ID or, without one, that has its parent's ID.
+// earlier one, and that of its caller or -1. Only a server or consumer span has a caller: the first client or producer
+// span that shares its ID or, without one, that has its parent's ID.
 func (h *Hasher) IterateDistinctSpans(spans []summary.Span) iter.Seq2[int32, int32] {
 	return func(yield func(int32, int32) bool) {
 		exits := h.findSharedExits(spans)

@@ -56,7 +56,8 @@ func (t *numberedTable) listUnnumbered(shard model.Shard) (indexes []uint32) {
 
 // BeginReport discards the samples, and the numbers of all tables but current that the last report has not used.
 func (c *Combiner) BeginReport(current *Table) {
-	c.tables = slices.DeleteFunc(c.tables, func(t *numberedTable) bool { return t.Table != current && len(t.batches) == 0 })
+	isUnused := func(table *numberedTable) bool { return table.Table != current && len(table.batches) == 0 }
+	c.tables = slices.DeleteFunc(c.tables, isUnused)
 	for _, table := range c.tables {
 		table.batches, table.awaited = nil, nil
 	}

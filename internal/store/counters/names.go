@@ -90,7 +90,9 @@ func (t *table) listUnnamed() *UnnamedList {
 
 // describeCounter takes the server of an edge from the operation of its span, which the same report has.
 func (l *UnnamedList) describeCounter(source *Unnamed) (series traffic.Series, isDetached bool) {
-	series = traffic.Series{Kind: source.Kind, Class: source.Class, Service: model.OtherServices, Name: traffic.OverflowName}
+	series = traffic.Series{
+		Kind: source.Kind, Class: source.Class, Service: model.OtherServices, Name: traffic.OverflowName,
+	}
 	service, hasService := l.services[source.Service]
 	if source.Service == traffic.OtherServices || !hasService {
 		return series, source.Service != traffic.OtherServices && (!source.IsRead || source.Kind == traffic.Edge)

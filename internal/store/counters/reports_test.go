@@ -121,7 +121,8 @@ func TestSpansWithoutAnExampleCountAsOverflowUntilAnotherIsRead(t *testing.T) {
 			n.sendReports(false)
 		}
 		totals := n.readTotals()
-		require.Equal(t, overflowCount, totals[traffic.Series{Service: model.OtherServices, Name: traffic.OverflowName}].Bins[0])
+		overflow := traffic.Series{Service: model.OtherServices, Name: traffic.OverflowName}
+		require.Equal(t, overflowCount, totals[overflow].Bins[0])
 		require.EqualValues(t, 2, totals[traffic.Series{Service: "shop", Name: "get"}].Bins[0])
 	}
 }

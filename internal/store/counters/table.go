@@ -205,7 +205,8 @@ func (t *table) addReport(report *model.TrafficReport, start model.Time, sizeLim
 		}
 	}
 	numberedCount, now := min(report.Numbering.Count, t.numbering.Count), getPeriod(start)
-	return replies, traffic.VisitCounts(report.Counts, numberedCount+len(declared), func(number int, added *traffic.Counts) {
+	numberCount := numberedCount + len(declared)
+	return replies, traffic.VisitCounts(report.Counts, numberCount, func(number int, added *traffic.Counts) {
 		if number >= numberedCount {
 			number = declared[number-numberedCount]
 		}

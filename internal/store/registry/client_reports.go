@@ -44,7 +44,9 @@ type reportContent struct {
 // SubmitReport applies report to shard.
 // A report with content applies only if the cursors of all its partitions equal report.Range.From. A report
 // without content advances each cursor that is in report.Range.
-func (c *Client) SubmitReport(ctx context.Context, shard model.Shard, report *model.Report) (model.ReportResult, error) {
+func (c *Client) SubmitReport(
+	ctx context.Context, shard model.Shard, report *model.Report,
+) (model.ReportResult, error) {
 	var last model.ReportResult
 	allowsExternalParents := report.Range.From >= c.view.GetState().GetStoredMarksStart()
 	for _, part := range splitReport(report, allowsExternalParents, groupMatches(c.view.GetState(), report.Matches)) {

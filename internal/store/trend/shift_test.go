@@ -51,7 +51,7 @@ func TestShiftsOfTheMedianAndOfTheTailAreFound(t *testing.T) {
 	}
 	comparison.Current.Merge(drawHistogram(random, 200, 10*median, spread))
 	found, _ := comparison.FindShift()
-	require.EqualValues(t, 90, found.Percentile)
+	require.InDelta(t, 90, found.Percentile, 0)
 }
 
 func TestThreePercentOfSlowTracesShiftThe99thPercentile(t *testing.T) {
@@ -63,7 +63,7 @@ func TestThreePercentOfSlowTracesShiftThe99thPercentile(t *testing.T) {
 		}
 		comparison.Current.Merge(drawHistogram(random, count*3/100, 20*median, spread))
 		found, _ := comparison.FindShift()
-		require.EqualValues(t, 99, found.Percentile, "%d traces", count)
+		require.InDelta(t, 99, found.Percentile, 0, "%d traces", count)
 		require.Greater(t, found.Ratio, 5.0)
 	}
 }
