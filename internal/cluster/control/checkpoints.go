@@ -50,7 +50,8 @@ func (c *Controller) maintainCheckpoints(current *state.State, now time.Duration
 	synced := model.TimeRange{To: current.Settings.GetCheckpointInterval(current.Reported).From}
 	for index, copies := range current.Checkpoints {
 		partition, owner := model.Partition(index), current.Partitions[index].Owner
-		first, second := c.findSyncedRange(current, owner, partition), c.findSyncedRange(current, copies.Standby, partition)
+		first := c.nodes.findSyncedRange(current, owner, partition)
+		second := c.nodes.findSyncedRange(current, copies.Standby, partition)
 		if copies.Standby == owner {
 			second = state.CheckpointRange{}
 		}
@@ -67,10 +68,10 @@ func (c *Controller) maintainCheckpoints(current *state.State, now time.Duration
 }
 
 // findSyncedRange returns the range that node last reported for partition, or a zero one if node is not live.
-func (c *Controller) findSyncedRange(
+func (o observedNodes) findSyncedRange(
 	current *state.State, node model.NodeID, partition model.Partition,
 ) state.CheckpointRange {
-	if observed := c.nodes[node]; observed != nil && current.IsLive(node) {
+	if observed := o[node]; observed != nil && current.IsLive(node) {
 		ranges := observed.status.Checkpoints
 		index, isFound := slices.BinarySearchFunc(ranges, partition,
 			func(synced state.CheckpointRange, target model.Partition) int {
@@ -84,10 +85,10 @@ func (c *Controller) findSyncedRange(
 }
 
 // listCompleteCopies returns the live nodes that have reported all of partition's registered checkpoint.
-func (c *Controller) listCompleteCopies(state *state.State, partition model.Partition) []model.NodeID {
+func (o observedNodes) listCompleteCopies(state *state.State, partition model.Partition) []model.NodeID {
 	required := state.GetCheckpointVersion()
 	return slices.DeleteFunc(state.ListCheckpointSources(partition), func(node model.NodeID) bool {
-		synced := c.findSyncedRange(state, node, partition)
+		synced := o.findSyncedRange(state, node, partition)
 		return synced.From > required.From || synced.To < required.To
 	})
 }
@@ -97,7 +98,7 @@ func (c *Controller) listCompleteCopies(state *state.State, partition model.Part
 func (c *Controller) updateHolders(current *state.State) {
 	for index := range current.Checkpoints {
 		copies, owner := &current.Checkpoints[index], current.Partitions[index].Owner
-		complete := c.listCompleteCopies(current, model.Partition(index))
+		complete := c.nodes.listCompleteCopies(current, model.Partition(index))
 		if owner != copies.Standby && slices.Contains(complete, owner) && slices.Contains(complete, copies.Standby) {
 			copies.Holders = state.SortNodes([]model.NodeID{owner, copies.Standby})
 		} else {
@@ -117,7 +118,7 @@ func (c *Controller) placeStandbys(current *state.State, now time.Duration) {
 		c.standbys = make([]standbyChoice, len(current.Partitions))
 	}
 	mayReturn := func(node model.NodeID) bool {
-		return !current.IsLive(node) && !c.isDeparting(current.Members[node], now)
+		return !current.IsLive(node) && !c.nodes.isDeparting(current.Members[node], now)
 	}
 	for index, assignment := range current.Partitions {
 		copies, choice, owner := &current.Checkpoints[index], &c.standbys[index], current.Members[assignment.Owner]
@@ -138,12 +139,12 @@ func (c *Controller) placeStandbys(current *state.State, now time.Duration) {
 func (c *Controller) describeCheckpoints(current *state.State) (degradedCount int, obstacles []string) {
 	for index := 0; index < len(current.Checkpoints) && current.CheckpointTime != 0; index++ {
 		partition := model.Partition(index)
-		completeCount := len(c.listCompleteCopies(current, partition))
+		completeCount := len(c.nodes.listCompleteCopies(current, partition))
 		if completeCount < state.StreamCopyCount {
 			degradedCount++
 		}
 		downNodes := slices.DeleteFunc(slices.Clone(current.Checkpoints[index].Holders), current.IsLive)
-		_, hasStarted := c.findProgress(current.Partitions[index].Owner, partition)
+		_, hasStarted := c.nodes.findProgress(current.Partitions[index].Owner, partition)
 		if completeCount == 0 && len(downNodes) > 0 && !hasStarted {
 			obstacles = append(obstacles, fmt.Sprintf(
 				"checkpoints have no complete copy outside down nodes %q: restart them or declare them lost", downNodes))

@@ -64,7 +64,7 @@ func (c *Controller) countColocatedStreams(current *state.State, pool *candidate
 
 func (c *Controller) countColocatedCheckpoints(state *state.State, pool *candidatePool) (count int) {
 	for index := 0; index < len(state.Checkpoints) && state.CheckpointTime != 0; index++ {
-		if pool.canSeparate(state.LookUpMembers(c.listCompleteCopies(state, model.Partition(index)))) {
+		if pool.canSeparate(state.LookUpMembers(c.nodes.listCompleteCopies(state, model.Partition(index)))) {
 			count++
 		}
 	}

@@ -31,7 +31,7 @@ type Controller struct {
 	// termID is the ID of this leader's Term.
 	termID uint64
 
-	nodes  map[model.NodeID]*observedNode
+	nodes  observedNodes
 	shards map[model.Shard]*observedShard
 	groups map[consensus.GroupID]observedGroup
 	// copyStalls has an entry for each sealed stream.
@@ -66,6 +66,9 @@ type Controller struct {
 	domains      state.FailureDomains
 	domainsState *state.State
 }
+
+// observedNodes has an entry for each member, and answers the questions that need only their heartbeats.
+type observedNodes map[model.NodeID]*observedNode
 
 // observedNode describes the registered process of a member.
 type observedNode struct {
@@ -214,8 +217,8 @@ func (c *Controller) RecordHeartbeat(request *Heartbeat, now time.Duration) {
 }
 
 // findProgress returns the progress that node last reported for partition.
-func (c *Controller) findProgress(node model.NodeID, partition model.Partition) (state.PartitionProgress, bool) {
-	if observed := c.nodes[node]; observed != nil {
+func (o observedNodes) findProgress(node model.NodeID, partition model.Partition) (state.PartitionProgress, bool) {
+	if observed := o[node]; observed != nil {
 		index, isFound := slices.BinarySearchFunc(observed.status.Partitions, partition,
 			func(progress state.PartitionProgress, target model.Partition) int {
 				return cmp.Compare(progress.Partition, target)
@@ -247,10 +250,10 @@ func (c *Controller) updateState(current *state.State, now time.Duration) {
 	c.suspendStalledNodes(current, now)
 	c.updateWorkShares(current, now)
 	c.completeHandovers(current)
-	isAssembler := func(member *state.Member) bool { return current.IsWorker(member) && !c.isSuspended(member, now) }
+	isAssembler := func(member *state.Member) bool { return current.IsWorker(member) && !c.nodes.isSuspended(member, now) }
 	if !c.isAwaitingMembers(current, now) {
 		assemblers := newCandidatePool(current, isAssembler, (*state.Member).IsActive, (*state.Member).IsLive)
-		c.applyWorkShares(assemblers, len(current.Partitions))
+		c.nodes.applyWorkShares(assemblers, len(current.Partitions))
 		placePartitions(current, assemblers)
 	}
 	c.maintainCheckpoints(current, now)

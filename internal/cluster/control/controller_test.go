@@ -203,7 +203,7 @@ func TestReplayIsStalledOnlyIfThatOfAnotherNodeIsAhead(t *testing.T) {
 		}
 		loop.runSteps(stepCount)
 		for id, member := range loop.state.Members {
-			if member.IsLive() && loop.controller.isSuspended(member, loop.now) {
+			if member.IsLive() && loop.controller.nodes.isSuspended(member, loop.now) {
 				suspended = append(suspended, id)
 			}
 		}
@@ -225,7 +225,7 @@ func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
 	}
 	loop.runSteps(30)
 	suspended := slices.DeleteFunc(loop.state.ListMembers(), func(member *state.Member) bool {
-		return !loop.controller.isSuspended(member, loop.now)
+		return !loop.controller.nodes.isSuspended(member, loop.now)
 	})
 	require.Len(t, suspended, maxSuspendedCount)
 }

@@ -18,12 +18,12 @@ func (c *Controller) DescribeCluster(current *state.State, now time.Duration) *s
 	status := &state.ClusterStatus{
 		Refusal: current.Refusal, DecisionLag: current.GetLag(current.CompleteCursor),
 		DegradedStreamCount: CountDegradedStreams(current), DegradedGroupCount: c.countDegradedGroups(current, now),
-		CutOffNodes: c.listCutOffNodes(current), SlowestStage: c.findSlowestStage(current, now),
+		CutOffNodes: c.nodes.listCutOffNodes(current), SlowestStage: c.findSlowestStage(current, now),
 	}
 	status.ColocatedGroupCount = countColocatedGroups(current)
 	holders := newHolderPool(current)
 	status.ColocatedStreamCount = c.countColocatedStreams(current, holders) + c.countColocatedCheckpoints(current, holders)
-	status.IsStoreFull = slices.ContainsFunc(current.Shards, c.isStoreFull)
+	status.IsStoreFull = slices.ContainsFunc(current.Shards, c.nodes.isStoreFull)
 	degradedCount, obstacles := c.describeCheckpoints(current)
 	status.DegradedStreamCount += degradedCount
 	shardObstacles, leaderlessGroups := c.listShardObstacles(current, now)
@@ -49,7 +49,7 @@ func (c *Controller) DescribeCluster(current *state.State, now time.Duration) *s
 		if node.status.LacksStandby && member.IsActive() && len(current.Members) <= PromptClusterSize {
 			status.DegradedStreamCount = max(status.DegradedStreamCount, 1)
 		}
-		if load.PartitionCount > 0 && c.isSuspended(member, now) {
+		if load.PartitionCount > 0 && c.nodes.isSuspended(member, now) {
 			obstacles = append(obstacles, fmt.Sprintf("partitions are moving off stalled node %q", member.Process.Node))
 		}
 	}
@@ -64,7 +64,7 @@ func (c *Controller) DescribeCluster(current *state.State, now time.Duration) *s
 
 func (c *Controller) isCatchingUp(current *state.State, now time.Duration) bool {
 	for index, assignment := range current.Partitions {
-		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		progress, _ := c.nodes.findProgress(assignment.Owner, model.Partition(index))
 		replayLag := current.Time.Sub(current.Settings.GetEpochStart(progress.Epoch)) - state.GetNormalLag(current)
 		if replayLag > state.LagTolerance || current.Members[assignment.Successor].IsLive() {
 			return true

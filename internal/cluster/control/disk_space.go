@@ -29,25 +29,25 @@ func (c *Controller) markFillingDisks(state *state.State) {
 }
 
 // isStoreFull reports whether a majority of the replicas of group has no room. A shard works without a minority.
-func (c *Controller) isStoreFull(group state.Group) bool {
-	return c.hasMajority(group, func(status *state.NodeStatus) bool { return status.IsStoreFull })
+func (o observedNodes) isStoreFull(group state.Group) bool {
+	return o.hasMajority(group, func(status *state.NodeStatus) bool { return status.IsStoreFull })
 }
 
 // observeSpaceShortage reports whether a majority of the replicas of shard has had NodeStatus.IsStoringPaused within
 // spaceRecoveryDelay.
 func (c *Controller) observeSpaceShortage(current *state.State, shard model.Shard, now time.Duration) bool {
 	observed := c.observeShard(shard)
-	if c.hasMajority(current.Shards[shard], func(status *state.NodeStatus) bool { return status.IsStoringPaused }) {
+	if c.nodes.hasMajority(current.Shards[shard], func(status *state.NodeStatus) bool { return status.IsStoringPaused }) {
 		observed.keepsLeaderUntil = now + spaceRecoveryDelay
 	}
 	return now < observed.keepsLeaderUntil
 }
 
 // hasMajority reports whether the status of a majority of group.Voters satisfies isMatch.
-func (c *Controller) hasMajority(group state.Group, isMatch func(*state.NodeStatus) bool) bool {
+func (o observedNodes) hasMajority(group state.Group, isMatch func(*state.NodeStatus) bool) bool {
 	matchCount := 0
 	for _, id := range group.Voters {
-		if node := c.nodes[id]; node != nil && isMatch(&node.status) {
+		if node := o[id]; node != nil && isMatch(&node.status) {
 			matchCount++
 		}
 	}

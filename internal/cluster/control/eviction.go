@@ -60,8 +60,9 @@ func (n *observedNode) countCrashes(now time.Duration) int {
 
 // detectFaults updates the fault history of every member.
 func (c *Controller) detectFaults(current *state.State, now time.Duration) {
-	reportCounts, medians := c.countUnreachableReports(current), c.getMedianLatencies(now)
-	isOverloaded, areSeveralSilent := c.isMajorityOverloaded(current, ""), c.getDownTimeout(now) > state.DownTimeout
+	reportCounts, medians := c.nodes.countUnreachableReports(current), c.getMedianLatencies(now)
+	isOverloaded := c.nodes.isMajorityOverloaded(current, "")
+	areSeveralSilent := c.nodes.getDownTimeout(now) > state.DownTimeout
 	for id, node := range c.nodes {
 		evictedFor, isReported := current.GetEvictionFault(id), reportCounts[id] >= minReporterCount
 		isUnreachable := node.reachability.checkUnreachable(isReported && !isOverloaded, node.lastSeenAt)
@@ -169,6 +170,6 @@ func countRelevantMembers(state *state.State) (count int) {
 }
 
 // isFaulty is also true for a member that cannot be evicted.
-func (c *Controller) isFaulty(member *state.Member, now time.Duration) bool {
-	return c.nodes[member.Process.Node].faults.getFault(now) != ""
+func (o observedNodes) isFaulty(member *state.Member, now time.Duration) bool {
+	return o[member.Process.Node].faults.getFault(now) != ""
 }

@@ -108,7 +108,7 @@ func (c *Controller) updateKeepRules(current *state.State) {
 	}
 	isFilled := func(status *state.NodeStatus) bool { return status.Usage != nil && status.Usage.StoreFill > maxFill }
 	rules.IsPaused = slices.ContainsFunc(current.Shards, func(shard state.Group) bool {
-		return c.hasMajority(shard, isFilled)
+		return c.nodes.hasMajority(shard, isFilled)
 	})
 	releasedBefore := current.Settings.GetEpochStart(current.GetIndexWatermark()).Add(-current.Settings.Window)
 	rules.Rules = slices.DeleteFunc(rules.Rules, func(rule *model.KeepRule) bool {

@@ -22,7 +22,7 @@ func (c *Controller) assumeRefusals(base, next *state.State) {
 	// No member renews its lease from next, or from a later version, before it is live again.
 	leaseEnd := next.Time.Add(base.GetLeaseDuration())
 	for id, member := range base.Members {
-		successor, node := next.Members[id], c.findObservedNode(member.Process)
+		successor, node := next.Members[id], c.nodes.findObservedNode(member.Process)
 		// A member that cannot be evicted keeps its ports open, but every new connection fails.
 		if successor.IsLive() && next.Evictions[id] == nil && node != nil && node.status.HasInvalidCertificate &&
 			node.faults.last == state.FaultInvalidCertificate {
@@ -55,8 +55,8 @@ func assumeOutage(base, next *state.State) {
 }
 
 // findObservedNode returns nil unless the controller has a record of process.
-func (c *Controller) findObservedNode(process model.Process) *observedNode {
-	if node := c.nodes[process.Node]; node != nil && node.process == process {
+func (o observedNodes) findObservedNode(process model.Process) *observedNode {
+	if node := o[process.Node]; node != nil && node.process == process {
 		return node
 	}
 	return nil
@@ -65,7 +65,7 @@ func (c *Controller) findObservedNode(process model.Process) *observedNode {
 // getAccountedEnd returns the time before which the leader knows of every refusal by member.
 func (c *Controller) getAccountedEnd(state *state.State, member *state.Member) model.Time {
 	end := state.GetFinalRefusalsEnd()
-	if node := c.findObservedNode(member.Process); node != nil {
+	if node := c.nodes.findObservedNode(member.Process); node != nil {
 		end = max(end, min(node.accountedEnd, cmp.Or(node.oldestCommitWait, state.Time), state.Time))
 	}
 	if known := state.Refusals.FindRange(end); known.Contains(end) {

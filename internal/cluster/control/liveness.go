@@ -33,9 +33,9 @@ func (c *Controller) getSearchAllowance(node *observedNode) time.Duration {
 }
 
 // getDownTimeout returns the current heartbeat age at which a member is marked down.
-func (c *Controller) getDownTimeout(now time.Duration) time.Duration {
+func (o observedNodes) getDownTimeout(now time.Duration) time.Duration {
 	resumedCount := 0
-	for _, node := range c.nodes {
+	for _, node := range o {
 		if node.resumedAt != 0 && now-node.resumedAt < resumptionPeriod {
 			resumedCount++
 		}
@@ -53,7 +53,7 @@ func (c *Controller) updateLiveness(current *state.State, now time.Duration) {
 		}
 	}
 	c.searchTime = state.GetSearchTime(current) + current.GetHeartbeatExtension()
-	hasFailed, timeout := map[model.NodeID]bool{}, c.getDownTimeout(now)
+	hasFailed, timeout := map[model.NodeID]bool{}, c.nodes.getDownTimeout(now)
 	for id, member := range current.Members {
 		node := c.observeNode(member.Process, now)
 		isDown, allowance := member.IsDown, c.getSearchAllowance(node)
@@ -106,12 +106,12 @@ func (c *Controller) ListOverdueMembers(current *state.State, now time.Duration)
 
 // RecordFailedPing records that process has not answered a ping that was sent at sentAt.
 func (c *Controller) RecordFailedPing(process model.Process, sentAt time.Duration) {
-	if node := c.findObservedNode(process); node != nil {
+	if node := c.nodes.findObservedNode(process); node != nil {
 		node.failedPingAt = max(node.failedPingAt, sentAt)
 	}
 }
 
 // isDeparting reports whether the replicas and stream copies of member must be recreated elsewhere.
-func (c *Controller) isDeparting(member *state.Member, now time.Duration) bool {
-	return member.IsDraining || now-c.nodes[member.Process.Node].lastLiveAt > ReplacementDelay
+func (o observedNodes) isDeparting(member *state.Member, now time.Duration) bool {
+	return member.IsDraining || now-o[member.Process.Node].lastLiveAt > ReplacementDelay
 }

@@ -54,9 +54,9 @@ func TestLargeClusterToleratesMissedFrontierSteps(t *testing.T) {
 		return true
 	}
 	loop.runSteps(15)
-	require.False(t, loop.controller.isSuspended(loop.state.Members[owner], loop.now))
+	require.False(t, loop.controller.nodes.isSuspended(loop.state.Members[owner], loop.now))
 	loop.runSteps(15)
-	require.True(t, loop.controller.isSuspended(loop.state.Members[owner], loop.now))
+	require.True(t, loop.controller.nodes.isSuspended(loop.state.Members[owner], loop.now))
 }
 
 func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
@@ -75,7 +75,7 @@ func TestLargeClusterWaitsOnlyForMembersThatAnswerPings(t *testing.T) {
 	require.False(t, loop.state.Members["node501"].IsDown)
 	loop.dropHeartbeats("node500")
 	loop.runSteps(1)
-	require.Equal(t, state.DownTimeout, loop.controller.getDownTimeout(loop.now))
+	require.Equal(t, state.DownTimeout, loop.controller.nodes.getDownTimeout(loop.now))
 
 	loop.editHeartbeat = func(*Heartbeat) bool { return false }
 	loop.runSteps(3)
@@ -89,6 +89,6 @@ func TestLongerTimeoutDoesNotMarkASilentMemberUp(t *testing.T) {
 	loop.runSteps(4)
 	loop.dropHeartbeats("node5")
 	loop.runSteps(1)
-	require.Equal(t, overloadedDownTimeout, loop.controller.getDownTimeout(loop.now))
+	require.Equal(t, overloadedDownTimeout, loop.controller.nodes.getDownTimeout(loop.now))
 	require.True(t, loop.state.Members["node5"].IsDown)
 }

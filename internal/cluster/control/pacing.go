@@ -41,7 +41,7 @@ func (p *pacer) findSample(moment model.Time) pacingSample {
 	return p.history[max(index-1, 0)]
 }
 
-func (p *pacer) addSample(current *state.State, nodes map[model.NodeID]*observedNode) {
+func (p *pacer) addSample(current *state.State, nodes observedNodes) {
 	sample, counts, maxIncrease := pacingSample{}, make(map[model.Process]uint64, len(nodes)), 0.0
 	if len(p.history) > 0 {
 		sample = p.history[len(p.history)-1]

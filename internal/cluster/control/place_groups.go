@@ -30,7 +30,7 @@ func (c *Controller) placeGroups(current *state.State, now time.Duration) {
 	metadataGroup := &current.MetadataGroup
 	c.placeReplicas(current, []*state.Group{metadataGroup}, newCandidatePool(current, (*state.Member).IsActive), now)
 	preferLeader(metadataGroup, metadataGroup.Leader)
-	isHealthy := func(member *state.Member) bool { return member.IsActive() && !c.isFaulty(member, now) }
+	isHealthy := func(member *state.Member) bool { return member.IsActive() && !c.nodes.isFaulty(member, now) }
 	spreadLeaders([]*state.Group{metadataGroup}, newCandidatePool(current, isHealthy, (*state.Member).IsActive), false)
 
 	if c.isAwaitingMembers(current, now) {
@@ -43,7 +43,7 @@ func (c *Controller) placeGroups(current *state.State, now time.Duration) {
 	holders := newHolderPool(current)
 	c.placeReplicas(current, shards, holders, now)
 	mayLead := func(member *state.Member) bool {
-		return isHealthy(member) && !c.isSuspended(member, now) && !c.hasReducedShare(member)
+		return isHealthy(member) && !c.nodes.isSuspended(member, now) && !c.nodes.hasReducedShare(member)
 	}
 	// No leader stores without a majority that has space, and a transfer leaves the current batch on the disks.
 	var blockedShards, storingShards []*state.Group
@@ -94,7 +94,7 @@ func (c *Controller) placeReplicas(
 				continue
 			}
 			hasCapacity := mayRebalance && transfers[best.Process.Node] < maxTransfersPerNode
-			if c.isDeparting(member, now) || hasCapacity && pool.isBetter(best, member, holders) {
+			if c.nodes.isDeparting(member, now) || hasCapacity && pool.isBetter(best, member, holders) {
 				group.Desired = slices.Insert(others, len(others), best.Process.Node)
 				pool.addLoad(member.Process.Node, -1)
 				best.load++

@@ -95,12 +95,12 @@ func (c *Controller) completeHandovers(current *state.State) {
 	// Two nodes that are both current can report epochs one frontier step apart.
 	tolerance := current.GetFrontierStep()
 	for index, assignment := range current.Partitions {
-		successor, hasStarted := c.findProgress(assignment.Successor, model.Partition(index))
+		successor, hasStarted := c.nodes.findProgress(assignment.Successor, model.Partition(index))
 		hasReachedReports := hasStarted && successor.Epoch >= current.Settings.GetEpoch(current.Reported)
 		if !hasReachedReports || !current.IsLive(assignment.Successor) {
 			continue
 		}
-		owner, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		owner, _ := c.nodes.findProgress(assignment.Owner, model.Partition(index))
 		if successor.Epoch+tolerance >= owner.Epoch {
 			current.Partitions[index] = state.Assignment{Owner: assignment.Successor}
 		}

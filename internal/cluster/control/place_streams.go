@@ -53,7 +53,7 @@ func (c *Controller) placeCopies(current *state.State, stream *state.Stream, poo
 		if streamCopy.IsConfirmed && member.IsActive() {
 			confirmed = append(confirmed, streamCopy)
 		}
-		if !c.isDeparting(member, now) {
+		if !c.nodes.isDeparting(member, now) {
 			staying = append(staying, member)
 		}
 	}

@@ -35,9 +35,9 @@ func (o *reachabilityObserver) checkUnreachable(isReported bool, lastSeenAt time
 
 // countUnreachableReports returns for each member the number of live peers that cannot reach it. It omits a report
 // across a link between zones that other pairs of members avoid too, because a detour then cures the fault.
-func (c *Controller) countUnreachableReports(current *state.State) map[model.NodeID]int {
-	counts, detours := map[model.NodeID]int{}, c.groupDetoursByLink(current)
-	for id, node := range c.nodes {
+func (o observedNodes) countUnreachableReports(current *state.State) map[model.NodeID]int {
+	counts, detours := map[model.NodeID]int{}, o.groupDetoursByLink(current)
+	for id, node := range o {
 		for _, peer := range node.unreachablePeers {
 			reporter, reported := current.Members[id], current.Members[peer]
 			if !reporter.IsLive() || reported == nil {
@@ -62,9 +62,9 @@ func (p memberPair) getZoneLink() zoneLink {
 }
 
 // groupDetoursByLink returns the ends of the detours between live members of different zones.
-func (c *Controller) groupDetoursByLink(current *state.State) map[zoneLink][]memberPair {
+func (o observedNodes) groupDetoursByLink(current *state.State) map[zoneLink][]memberPair {
 	callers := map[string][]*state.Member{}
-	for id, node := range c.nodes {
+	for id, node := range o {
 		for _, address := range node.detours {
 			callers[address] = append(callers[address], current.Members[id])
 		}
@@ -81,9 +81,9 @@ func (c *Controller) groupDetoursByLink(current *state.State) map[zoneLink][]mem
 }
 
 // listCutOffNodes returns the value of ClusterStatus.CutOffNodes.
-func (c *Controller) listCutOffNodes(current *state.State) (nodes []model.NodeID) {
+func (o observedNodes) listCutOffNodes(current *state.State) (nodes []model.NodeID) {
 	counts, highestCount := map[string]int{}, 1
-	for id, node := range c.nodes {
+	for id, node := range o {
 		if member := current.Members[id]; member.IsLive() {
 			for _, address := range node.detours {
 				counts[address]++

@@ -62,7 +62,7 @@ func (c *Controller) updateWorkShares(state *state.State, now time.Duration) {
 			timeout = 0
 		}
 		if share.checkSlow(lag, timeout, now) && share.halvingCount < maxHalvingCount &&
-			(share.halvingCount > 0 || c.mayReduceWork(state, id, c.hasReducedShare)) {
+			(share.halvingCount > 0 || c.mayReduceWork(state, id, c.nodes.hasReducedShare)) {
 			change = 1
 		} else if share.halvingCount > 0 && now-share.changedAt > shareRecoveryInterval {
 			change = -1
@@ -79,13 +79,13 @@ func (c *Controller) updateWorkShares(state *state.State, now time.Duration) {
 func (c *Controller) measureOutlierLags(current *state.State) map[model.NodeID]time.Duration {
 	assembly, storing := map[model.NodeID]time.Duration{}, map[model.NodeID]time.Duration{}
 	for index, assignment := range current.Partitions {
-		if progress, _ := c.findProgress(assignment.Owner, model.Partition(index)); progress.Reported != 0 {
+		if progress, _ := c.nodes.findProgress(assignment.Owner, model.Partition(index)); progress.Reported != 0 {
 			assembly[assignment.Owner] = max(assembly[assignment.Owner],
 				current.GetLag(progress.Reported)-state.GetNormalLag(current))
 		}
 	}
 	for index, group := range current.Shards {
-		if shard := c.observeShard(model.Shard(index)); shard.CompleteCursor != 0 && !c.isStoreFull(group) {
+		if shard := c.observeShard(model.Shard(index)); shard.CompleteCursor != 0 && !c.nodes.isStoreFull(group) {
 			backlog := shard.Reported.Sub(shard.CompleteCursor) - current.Settings.ReportInterval
 			storing[group.Leader] = max(storing[group.Leader], backlog)
 		}
@@ -102,9 +102,9 @@ func (c *Controller) measureOutlierLags(current *state.State) map[model.NodeID]t
 }
 
 // applyWorkShares gives each slow member of pool the initial load that leaves it its share of partitionCount.
-func (c *Controller) applyWorkShares(pool *candidatePool, partitionCount int) {
+func (o observedNodes) applyWorkShares(pool *candidatePool, partitionCount int) {
 	getShare := func(node model.NodeID) float64 {
-		if count := c.nodes[node].share.halvingCount; count < maxHalvingCount {
+		if count := o[node].share.halvingCount; count < maxHalvingCount {
 			return 1 / float64(int(1)<<count)
 		}
 		return 0
@@ -118,6 +118,6 @@ func (c *Controller) applyWorkShares(pool *candidatePool, partitionCount int) {
 	}
 }
 
-func (c *Controller) hasReducedShare(member *state.Member) bool {
-	return c.nodes[member.Process.Node].share.halvingCount > 0
+func (o observedNodes) hasReducedShare(member *state.Member) bool {
+	return o[member.Process.Node].share.halvingCount > 0
 }

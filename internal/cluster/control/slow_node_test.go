@@ -78,7 +78,7 @@ func TestShareIsHalvedOnlyAfterAGradualLag(t *testing.T) {
 			loop := startControlLoop(t, statetest.NewState(t, 4))
 			loop.runSteps(60)
 			loop.runSlowAssembly(test.stepCounts...)
-			require.Equal(t, test.isSuspended, loop.controller.isSuspended(loop.state.Members["node1"], loop.now))
+			require.Equal(t, test.isSuspended, loop.controller.nodes.isSuspended(loop.state.Members["node1"], loop.now))
 			loop.requireAllLive(int(suspensionDuration/time.Second) + 5)
 			require.InDelta(t, test.expectedPartitionCount, CountLoads(loop.state)["node1"].PartitionCount, 1)
 		})

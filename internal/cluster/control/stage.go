@@ -37,7 +37,7 @@ func (c *Controller) findSlowestStage(current *state.State, now time.Duration) s
 		stage = c.findSlowestShard(current, "storing representatives",
 			func(shard *observedShard) model.Time { return shard.CompleteCursor })
 	default:
-		stage = c.findSlowestPartition(current)
+		stage = c.nodes.findSlowestPartition(current)
 	}
 	if isStalled {
 		stage.StallDuration = decisionStall
@@ -57,10 +57,10 @@ func (c *Controller) findSlowestShard(
 	return state.Stage{Name: fmt.Sprintf("%s in shard %d", work, slowest), Node: current.Shards[slowest].Leader}
 }
 
-func (c *Controller) findSlowestPartition(current *state.State) state.Stage {
+func (o observedNodes) findSlowestPartition(current *state.State) state.Stage {
 	var slowest state.PartitionProgress
 	for index, assignment := range current.Partitions {
-		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		progress, _ := o.findProgress(assignment.Owner, model.Partition(index))
 		progress.Partition = model.Partition(index)
 		if index == 0 || progress.Reported < slowest.Reported {
 			slowest = progress

@@ -63,7 +63,7 @@ func (c *Controller) suspendStalledNodes(current *state.State, now time.Duration
 	for index, group := range current.Shards {
 		shard := c.observeShard(model.Shard(index))
 		// A backlog on every shard is overload, to which moving work would only add replays.
-		isOverloaded := shard.Reported.Sub(newest) > state.GetNormalLag(current) || c.isStoreFull(group)
+		isOverloaded := shard.Reported.Sub(newest) > state.GetNormalLag(current) || c.nodes.isStoreFull(group)
 		isBehind := !isOverloaded && shard.CompleteCursor < min(newest, shard.Reported)
 		stall := shard.materializer.measureStall(int64(shard.CompleteCursor), isBehind, now)
 		if hasStallTimedOut(current, stall, materializerStallTimeout) {
@@ -81,11 +81,11 @@ type assemblerPosition struct {
 
 // listAssemblerPositions compares a moving partition only with other moving ones, if several nodes own those. The
 // replay of a takeover needs summaries that the holders must first derive, whereas the other partitions have read them.
-func (c *Controller) listAssemblerPositions(current *state.State) map[model.NodeID]assemblerPosition {
+func (o observedNodes) listAssemblerPositions(current *state.State) map[model.NodeID]assemblerPosition {
 	positions, movingOwners := map[model.NodeID]assemblerPosition{}, map[model.NodeID]bool{}
 	var newest, newestMoving model.Time
 	for index, assignment := range current.Partitions {
-		progress, _ := c.findProgress(assignment.Owner, model.Partition(index))
+		progress, _ := o.findProgress(assignment.Owner, model.Partition(index))
 		progress.Partition, newest = model.Partition(index), max(newest, progress.Reported)
 		if current.IsMoving(progress.Partition) {
 			movingOwners[assignment.Owner], newestMoving = true, max(newestMoving, progress.Reported)
@@ -107,9 +107,9 @@ func (c *Controller) listAssemblerPositions(current *state.State) map[model.Node
 }
 
 func (c *Controller) suspendStalledAssemblers(current *state.State, now time.Duration) {
-	positions := c.listAssemblerPositions(current)
+	positions := c.nodes.listAssemblerPositions(current)
 	// Reports wait for disk space on whichever node they come from.
-	mayLackSpace := slices.ContainsFunc(current.Shards, c.isStoreFull)
+	mayLackSpace := slices.ContainsFunc(current.Shards, c.nodes.isStoreFull)
 	for id, node := range c.nodes {
 		progress, isOwner := positions[id]
 		isBehind := isOwner && progress.Reported < progress.newest && !mayLackSpace
@@ -125,12 +125,12 @@ func (c *Controller) suspendStalledAssemblers(current *state.State, now time.Dur
 }
 
 func (c *Controller) suspendNode(current *state.State, id model.NodeID, stage string, now time.Duration) {
-	if member := current.Members[id]; !member.IsLive() || c.isSuspended(member, now) {
+	if member := current.Members[id]; !member.IsLive() || c.nodes.isSuspended(member, now) {
 		return
 	}
-	isSuspended := func(member *state.Member) bool { return member.IsLive() && c.isSuspended(member, now) }
+	isSuspended := func(member *state.Member) bool { return member.IsLive() && c.nodes.isSuspended(member, now) }
 	// Overloaded nodes have no time for a replay.
-	if !c.isMajorityOverloaded(current, id) && c.mayReduceWork(current, id, isSuspended) {
+	if !c.nodes.isMajorityOverloaded(current, id) && c.mayReduceWork(current, id, isSuspended) {
 		c.logger.Warn("moving work off a member that makes no progress", "member", id, "stage", stage)
 		c.nodes[id].suspendedUntil = now + suspensionDuration
 	}
@@ -154,9 +154,9 @@ func getMaxSuspendedCount(state *state.State) int {
 
 // isMajorityOverloaded reports whether at least half of the members are overloaded, not counting excluded. If one
 // node holds them up, they stop counting at GetRefusalLag.
-func (c *Controller) isMajorityOverloaded(state *state.State, excluded model.NodeID) bool {
+func (o observedNodes) isMajorityOverloaded(state *state.State, excluded model.NodeID) bool {
 	overloadedCount := 0
-	for id, node := range c.nodes {
+	for id, node := range o {
 		if state.IsLive(id) && id != excluded && node.status.IsOverloaded {
 			overloadedCount++
 		}
@@ -174,6 +174,6 @@ func (c *Controller) endSuspensions() {
 	}
 }
 
-func (c *Controller) isSuspended(member *state.Member, now time.Duration) bool {
-	return now < c.nodes[member.Process.Node].suspendedUntil
+func (o observedNodes) isSuspended(member *state.Member, now time.Duration) bool {
+	return now < o[member.Process.Node].suspendedUntil
 }
