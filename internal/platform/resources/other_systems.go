@@ -17,3 +17,5 @@ func ScaleProcessors(context.Context, *priority.Gate, notify.Signal) {}
 
 // UnmapExecutablePages does nothing on this system.
 func UnmapExecutablePages() {}
+
+func collapseResidentPages() {}
