@@ -72,6 +72,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	n.queries.SetClients(clients)
 	p.startRegistry()
 	p.batcher = host.NewReadBatcher()
+	p.batcher.AfterRead = n.Gate.YieldToScans
 	n.startComponent("read batcher", p.batcher.Run)
 	if err := p.startStreams(); err != nil {
 		return err

@@ -23,6 +23,10 @@ const (
 //
 // It defers only the operating system's sockets on Linux. Other connections are read as their data arrives.
 type ReadBatcher struct {
+	// AfterRead follows each turn in which a worker has read size bytes of a connection. It is called without a lock, and
+	// must not change after the first connection.
+	AfterRead func(size int)
+
 	poller *poller
 	// taskCount counts the connections whose input the workers have yet to read, and the open calls of BeginTask.
 	taskCount                           atomic.Int64
@@ -37,7 +41,7 @@ type ReadBatcher struct {
 // NewReadBatcher returns a batcher with an interval of zero. The caller must call Run.
 func NewReadBatcher() *ReadBatcher {
 	b := &ReadBatcher{tasksEnded: notify.NewSignal(), batchEnded: notify.NewSignal(), intervalSet: notify.NewSignal()}
-	b.poller = newPoller(b)
+	b.poller, b.AfterRead = newPoller(b), func(int) {}
 	return b
 }
 

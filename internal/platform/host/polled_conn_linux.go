@@ -103,6 +103,7 @@ func (c *polledConn) readInput() {
 		c.result <- err
 	}
 	c.socket.endRead(result)
+	c.socket.poller.batcher.AfterRead(result.size)
 }
 
 // passPlaintext also passes the records that the TLS handshake has read ahead.

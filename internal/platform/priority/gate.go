@@ -5,6 +5,7 @@ package priority
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/platform/workerpool"
@@ -27,6 +28,7 @@ type Gate struct {
 	coreCount                    int
 	scans                        *workerpool.Pool[Scan]
 	burst                        burstDetector
+	unscannedSize                atomic.Int64
 	scanSlices, backgroundSlices *timeSliceQueue
 	maintenance                  maintenanceQueue
 	transfers                    transferPacer

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	minBurstTime = 15 * time.Millisecond
 	minIdleTime  = 2 * time.Millisecond
+	// maxUnscannedSize is the input that fits in a core's L2 cache beside the state of a scan.
+	maxUnscannedSize = 96 << 10
 )
 
 // With processorsPerReserve or more, one in that many processors is kept free of scans, which then need not yield.
@@ -43,6 +46,18 @@ func (g *Gate) runScan(scan Scan) {
 		}
 	}
 	scan.RunScan()
+}
+
+// YieldToScans follows a read of readSize bytes of requests. It lets their scans run before further reads evict them
+// from the CPU's cache. In a burst it does not, so that a backlog is in the queue of scans, where admission sees it.
+func (g *Gate) YieldToScans(readSize int) {
+	if g == nil || g.unscannedSize.Add(int64(readSize)) < maxUnscannedSize {
+		return
+	}
+	g.unscannedSize.Store(0)
+	if !g.burst.hasReserve.Load() && !g.burst.isInBurst() {
+		runtime.Gosched()
+	}
 }
 
 // GetScanDelay returns the time for which the oldest request has waited for the start of its scan.
@@ -79,11 +94,22 @@ func (d *burstDetector) beginScan() (isBurst bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
-	if d.activeCount == 0 && now.Sub(d.lastEnd) >= minIdleTime {
+	if d.isIdle(now) {
 		d.busySince = now
 	}
 	d.activeCount++
 	return now.Sub(d.busySince) >= minBurstTime
+}
+
+func (d *burstDetector) isIdle(now time.Time) bool {
+	return d.activeCount == 0 && now.Sub(d.lastEnd) >= minIdleTime
+}
+
+func (d *burstDetector) isInBurst() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	return !d.isIdle(now) && now.Sub(d.busySince) >= minBurstTime
 }
 
 func (d *burstDetector) endScan() {

@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -57,5 +58,30 @@ func TestQueuedScansStopYieldingOnceProcessorsAreAdded(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, waitingCount, startedCount.Load())
 		require.Zero(t, scheduler.callCount.Load())
+	})
+}
+
+func TestReaderYieldsToScansOnlyOutsideABurst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGateWithSchedulers(1, new(fakeScheduler), nil)
+		countYields := func(readSize int) (count int) {
+			for range 100 {
+				var hasRun atomic.Bool
+				go hasRun.Store(true)
+				gate.YieldToScans(readSize)
+				if hasRun.Load() {
+					count++
+				}
+				synctest.Wait()
+			}
+			return count
+		}
+		// The runtime can preempt the test, and sometimes resumes a yielding goroutine first.
+		require.InDelta(t, 25, countYields(maxUnscannedSize/4), 10)
+		ends := queueBlockedScans(gate, 1)
+		time.Sleep(minBurstTime)
+		require.InDelta(t, 0, countYields(maxUnscannedSize), 10)
+		close(ends)
 	})
 }
