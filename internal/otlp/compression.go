@@ -119,18 +119,35 @@ func DecompressWithAllocator(compression Compression, payload []byte, allocator 
 	}
 }
 
-// getDeclaredSize returns the decompressed size that payload declares, or zero. It is only a hint.
+// getDeclaredSize returns the decompressed size that payload declares or implies, or zero. It is only a hint.
 func getDeclaredSize(compression Compression, payload []byte) int {
 	var header zstd.Header
 	switch {
 	case compression == Gzip && len(payload) >= 4:
 		return int(binary.LittleEndian.Uint32(payload[len(payload)-4:]))
 	case compression == Zstd && header.Decode(payload) == nil:
-		return int(header.FrameContentSize)
+		if header.HasFCS {
+			return int(header.FrameContentSize)
+		}
+		return min(countZstdBlocks(payload[header.HeaderSize:])*zstdMaxBlockSize, maxPlausibleRatio*len(payload))
 	case compression == FieldLZ:
 		return getFieldLZSize(payload)
 	}
 	return 0
+}
+
+// countZstdBlocks takes the blocks of a frame (RFC 8878, section 3.1.1.2). A streaming encoder declares no size.
+func countZstdBlocks(blocks []byte) (count int) {
+	const headerSize, runLengthType = 3, 1
+	for isLast := false; !isLast && len(blocks) > headerSize; count++ {
+		header := binary.LittleEndian.Uint32(blocks) % (1 << 24)
+		size := int(header >> 3)
+		if header>>1&3 == runLengthType {
+			size = 1
+		}
+		isLast, blocks = header&1 != 0, blocks[min(headerSize+size, len(blocks)):]
+	}
+	return count
 }
 
 // decodePayload returns the decompressed size, or io.ErrShortBuffer if that exceeds len(output).

@@ -2,6 +2,7 @@ package otlp_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -15,10 +16,11 @@ import (
 	. "flowdedup/internal/otlp/otlptest" //nolint:revive // encoder calls nest deeply
 )
 
-// countingAllocator records the bytes that are allocated and not freed.
-type countingAllocator struct{ size, peakSize int }
+// countingAllocator records its calls of Allocate, and the bytes that are allocated and not freed.
+type countingAllocator struct{ callCount, size, peakSize int }
 
 func (a *countingAllocator) Allocate(size int) ([]byte, error) {
+	a.callCount++
 	a.size += size
 	a.peakSize = max(a.peakSize, a.size)
 	return make([]byte, size), nil
@@ -77,6 +79,22 @@ func TestDecompressEnforcesTheSizeLimitExactly(t *testing.T) {
 		require.True(t, bytes.Equal(zeros[1:], request))
 		require.Equal(t, otlp.MaxRequestSize, allocator.peakSize)
 	})
+}
+
+func TestZstdStreamWithoutASizeIsDecodedOnce(t *testing.T) {
+	var request []byte
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 20_000 {
+		request = fmt.Appendf(request, "an attribute that most spans have, with the varying value %d", index*index%97)
+		request = append(request, byte(random.Uint32()))
+	}
+	payload := Compress(t, "zstd", request)
+	require.Greater(t, len(request), 16*len(payload))
+	var allocator countingAllocator
+	actual, err := otlp.DecompressWithAllocator(otlp.Zstd, payload, &allocator)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(request, actual))
+	require.Equal(t, 1, allocator.callCount)
 }
 
 func TestDataAfterAZlibStreamIsRefused(t *testing.T) {

@@ -73,6 +73,8 @@ func checkAgainstStandardLibrary(t *testing.T, decoder *Decoder, input []byte) {
 	if expectedError == nil {
 		expected, expectedError = io.ReadAll(reader)
 	}
+	// The lanes read the capacity of input if it is large enough, and otherwise a copy.
+	input = slices.Concat(input, bytes.Repeat([]byte{0xa5}, int(crc32.ChecksumIEEE(input)%2)*8192))[:len(input)]
 	for _, decoder.lanes.isDisabled = range []bool{true, false} {
 		memory := make([]byte, len(expected)+len(input)%2*1000+guardSize)
 		output, guard := memory[:len(memory)-guardSize], memory[len(memory)-guardSize:]

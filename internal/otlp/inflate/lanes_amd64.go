@@ -22,6 +22,7 @@ const (
 	// writeSymbols copies up to copySize bytes too many, so it stops within outputMargin of the end of the output.
 	copySize     = 64
 	outputMargin = maxLiteralRun + maxMatchLength + copySize
+	windowSize   = int(positionMask/8 + 1 + copySize)
 )
 
 // A token is the state of a lane: the sum of its first bit position in the window and of the entries since then. So
@@ -33,9 +34,11 @@ type token uint32
 type laneTokens [maxStepCount + 2*stepGroupSize]token
 
 type laneState struct {
-	// window is a copy of the input that has room for every position, so the lanes need no bounds checks.
-	window [positionMask/8 + 1 + copySize]byte
-	tokens [laneCount]laneTokens
+	// window starts with the next input, and has room for every position, so the lanes need no bounds checks. Near the
+	// end of the input's capacity it is windowCopy.
+	window     *[windowSize]byte
+	windowCopy [windowSize]byte
+	tokens     [laneCount]laneTokens
 	// literals and matchFlags have a byte and a bit for each step of the lane that writeSymbols is at.
 	literals   [maxStepCount + copySize]byte //nolint:unused // assembly uses it
 	matchFlags [maxStepCount/8 + 8]byte      //nolint:unused // assembly uses it
@@ -59,6 +62,16 @@ func (d *Decoder) decodeInLanes(s *stream) {
 	for hasMore := cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && !d.lanes.isDisabled; hasMore; {
 		hasMore = d.decodeWindow(s)
 	}
+	d.lanes.window = nil
+}
+
+func (l *laneState) setWindow(input []byte) {
+	if cap(input) >= windowSize {
+		l.window = (*[windowSize]byte)(input[:windowSize])
+		return
+	}
+	l.window = &l.windowCopy
+	copy(l.windowCopy[:], input)
 }
 
 // decodeWindow runs the lanes once, and reports whether all of them were correct and the block continues.
@@ -70,7 +83,7 @@ func (d *Decoder) decodeWindow(s *stream) bool {
 		return false
 	}
 	l := &d.lanes
-	inputSize = copy(l.window[:min(inputSize, (laneCount+3)*maxLaneSpacing)], s.input[position/8:])
+	l.setWindow(s.input[position/8:])
 	for lane := range l.tokens {
 		l.tokens[lane][0] = token(position%8 + 8*spacing*lane)
 	}

@@ -7,14 +7,16 @@
 #define notBitField R15
 #define notMatchFlag DX
 
-#define WINDOW (Decoder_lanes+laneState_window)
+// The assembler saves BP in a function that has a frame.
+#define window BP
+
 #define TOKENS(lane) (lane*4*(const_maxStepCount+2*const_stepGroupSize))
 
 // PEEK loads into AX at least 25 input bits from the position of token.
 #define PEEK(token) \
 	BEXTRL byteField, token, AX; \
 	ANDNL  token, notBitField, CX; \
-	SHRXL  CX, WINDOW(decoder)(AX*1), AX
+	SHRXL  CX, (window)(AX*1), AX
 
 // STEP adds the next entry to token. BX is its table.
 #define STEP(token, offset, exception, resume) \
@@ -54,6 +56,7 @@ TEXT ·advanceLanes(SB), NOSPLIT, $8-16
 	LEAQ (Decoder_lanes+laneState_tokens)(decoder)(AX*4), cursor
 	LEAQ (4*const_stepGroupSize)(cursor), AX
 	MOVQ AX, end-8(SP)
+	MOVQ (Decoder_lanes+laneState_window)(decoder), window
 	MOVL $(12<<8|3), byteField
 	MOVL $~7, notBitField
 	MOVL $~const_matchFlag, notMatchFlag
@@ -116,7 +119,7 @@ GLOBL groupOrder<>(SB), RODATA|NOPTR, $8
 	MOVWLZX token, AX; \
 	SHRL  $3, AX; \
 	ANDL  $7, token; \
-	SHRXL token, laneState_window(state)(AX*1), AX; \
+	SHRXL token, (window)(AX*1), AX; \
 	BZHIL CX, AX, AX; \
 	ORL   AX, value
 
@@ -131,8 +134,9 @@ GLOBL groupOrder<>(SB), RODATA|NOPTR, $8
 	VMOVDQU Y1, 32(target)
 
 // func writeSymbols(l *laneState, s *stream, first *token, stepCount int) int
-TEXT ·writeSymbols(SB), NOSPLIT, $0-40
+TEXT ·writeSymbols(SB), NOSPLIT, $8-40
 	MOVQ      l+0(FP), state
+	MOVQ      laneState_window(state), window
 	MOVQ      s+8(FP), AX
 	MOVQ      first+16(FP), tokens
 	MOVQ      stepCount+24(FP), stepEnd
