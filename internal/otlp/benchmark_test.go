@@ -81,9 +81,11 @@ func measureEncoding(b *testing.B, rules model.EpochRules) {
 	runOnEachLoad(b, func(b *testing.B, requests [][]byte) {
 		var batch summary.Batch
 		log, _ := encodeRequests(b, requests, rules)
+		var request []byte
 		output := make([]byte, otlp.MaxRequestSize)
 		spanCount := measurePerSpan(b, requests, func(index int) error {
-			_, _, err := log.scanner.ScanAndEncode(requests[index], log.rules, &batch, log.dictionary, output)
+			request = append(request[:0], requests[index]...) // A node's request is in the CPU's cache too.
+			_, _, err := log.scanner.ScanAndEncode(request, log.rules, &batch, log.dictionary, output)
 			return err
 		})
 		b.ReportMetric(float64(log.size)/float64(spanCount), "logged-B/span")
