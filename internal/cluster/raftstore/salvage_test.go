@@ -87,6 +87,26 @@ func requireSalvagedGroups(t *testing.T, s *Store, records map[GroupID]Record) {
 	require.NoError(t, s.Close())
 }
 
+func TestScrubReadsThroughPebbleOnlyIfAFileDiffersFromItsParity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := simhost.NewWorld(1).GetMachine("node")
+		blob := writeGroups(t, machine)
+		s, _ := openStore(t, machine)
+		defer func() { require.NoError(t, s.Close()) }()
+		acceptRead := func(int) bool { return true }
+		require.False(t, s.files.AreTablesIntact(s.database, acceptRead))
+		s.VerifyParity(acceptRead)
+		require.True(t, s.files.AreTablesIntact(s.database, acceptRead))
+
+		cachedSize := s.blockCache.Size()
+		s.VerifyKeys(t.Context(), func(int) {})
+		require.Equal(t, cachedSize, s.blockCache.Size())
+		require.NoError(t, machine.FlipBit(blob.Path, blob.Size/2))
+		s.VerifyKeys(t.Context(), func(int) {})
+		require.True(t, pebblefs.IsCorruption(s.GetFailure()))
+	})
+}
+
 func TestScrubFindsDamagedBlockAndOnlyItsGroupIsDropped(t *testing.T) {
 	for _, isBadSector := range []bool{false, true} {
 		t.Run(fmt.Sprint("bad sector ", isBadSector), func(t *testing.T) {

@@ -16,11 +16,12 @@ const (
 	maxMemTableSize = 16 << 20
 	// memTablesPerCache sizes the block cache, which includes the memtables. A backlog of flushes must leave room in
 	// it, or every seek reads its filter blocks again.
-	memTablesPerCache  = maxQueuedMemTables + 4
+	memTablesPerCache  = maxQueuedMemTables + 1
 	maxQueuedMemTables = 6
-	// A compaction of level 0 rewrites most of the next level, so fewer of them save CPU time, at the price of more
-	// tables for each seek (journal/store-speed.md). Pebble's threshold counts each flush twice.
-	flushesPerCompaction = 16
+	// Every seek opens one table of each flush in level 0, and a compaction of that level rewrites most of the next. So
+	// both are small (journal/store-cost.md). Pebble's threshold counts each flush twice.
+	flushesPerCompaction = 4
+	maxBaseLevelSize     = 8 << 20
 	// Pebble keeps up to 8 log files of a memtable's size, even while it is idle. They count against the
 	// disk budget, so a memtable takes at most 1/memTablesPerDiskBudget of that.
 	memTablesPerDiskBudget = 128
@@ -42,6 +43,7 @@ func (s *Store) buildOptions(fatal notify.Signal) *pebble.Options {
 		MemTableSize:                uint64(s.limitMemTableSize(memTableSize)),
 		MemTableStopWritesThreshold: maxQueuedMemTables,
 		L0CompactionThreshold:       2 * flushesPerCompaction,
+		LBaseMaxBytes:               maxBaseLevelSize,
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {

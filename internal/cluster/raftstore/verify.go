@@ -17,10 +17,8 @@ import (
 // scrubSliceSize is the size of the keys and values that one Pebble snapshot serves.
 const scrubSliceSize = 256 << 10
 
-// DropCachedPages empties the caches that would hide damage on the disk.
+// dropCachedPages empties the kernel's cache, which would hide damage on the disk.
 func (s *Store) dropCachedPages() {
-	release := s.blockCache.Reserve(int(s.blockCache.MaxSize()))
-	release()
 	names, _ := s.disk.List(s.getPath(databaseName)) // The reads that follow report a failed disk.
 	for _, name := range names {
 		if pebblefs.IsTableFile(name) || path.Ext(name) == rowFileExtension || path.Ext(name) == pebblefs.ParityExtension {
@@ -63,10 +61,20 @@ func (s *Store) checkTablesExist() error {
 	return nil
 }
 
-// VerifyKeys reads every key and value of Pebble, which checks their blocks.
+// VerifyKeys fails the store if a key or a value is unreadable. It reads them through Pebble, which takes several times
+// the CPU time and displaces its cache, only if the files differ from the checksums of their parity.
 func (s *Store) VerifyKeys(ctx context.Context, waitForRead func(size int)) {
 	s.dropCachedPages()
 	_ = s.RecordFailure(s.checkTablesExist())
+	areIntact := s.files.AreTablesIntact(s.database, func(size int) bool {
+		waitForRead(size)
+		return ctx.Err() == nil
+	})
+	if areIntact {
+		return
+	}
+	release := s.blockCache.Reserve(int(s.blockCache.MaxSize())) // This empties the cache.
+	release()
 	for _, tag := range []byte{rowFileKeyTag, LogKeyTag, quarantinedKeyTag, recordKeyTag, StateKeyTag} {
 		s.ScanSlices(ctx, []byte{tag}, func(_, _ []byte) {}, waitForRead)
 	}

@@ -119,6 +119,20 @@ func FindStripeSize(record []byte) int {
 	return 0
 }
 
+// IsStripeIntact reports whether every sector of stripe matches its checksum in record, which is intact.
+func IsStripeIntact(stripe, record []byte) bool {
+	for sector := range slices.Chunk(stripe, sectorSize) {
+		if len(sector) < sectorSize {
+			sector = append(sector, make([]byte, sectorSize-len(sector))...)
+		}
+		if xxh3.Hash(sector) != binary.BigEndian.Uint64(record) {
+			return false
+		}
+		record = record[checksumSize:]
+	}
+	return true
+}
+
 // RepairStripe restores the damaged sectors of stripe from its intact record, and returns their number.
 func RepairStripe(stripe, record []byte) (damagedCount int, err error) {
 	padded, count := make([]byte, StripeSize), countSectors(len(stripe))

@@ -93,6 +93,41 @@ func (d *Disk) ListLiveTables(database *pebble.DB) (paths []string) {
 	return paths
 }
 
+// AreTablesIntact reports whether every table and blob file matches the checksums in its parity file. It is false too if
+// either cannot be read, or once waitForRead has returned false.
+func (d *Disk) AreTablesIntact(database *pebble.DB, waitForRead func(size int) bool) bool {
+	buffer := make([]byte, parity.StripeSize)
+	for _, tablePath := range d.ListLiveTables(database) {
+		isIntact := false
+		if table, err := d.openStripes(tablePath); err == nil {
+			isIntact = table.isIntact(buffer, waitForRead)
+			table.close()
+		}
+		// A compaction may have removed the file.
+		if !isIntact && slices.Contains(d.ListLiveTables(database), tablePath) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *stripeReader) isIntact(buffer []byte, waitForRead func(size int) bool) bool {
+	if r.parityFile == nil {
+		return false
+	}
+	if info, err := r.parityFile.Stat(); err != nil || info.Size() != parity.GetCodeSize(r.size) {
+		return false
+	}
+	for stripe := range r.listStripes {
+		data := buffer[:stripe.size]
+		_, err := r.file.ReadAt(data, stripe.offset)
+		if err != nil || stripe.record == nil || !parity.IsStripeIntact(data, stripe.record) || !waitForRead(len(data)) {
+			return false
+		}
+	}
+	return r.size > 0
+}
+
 // VerifyParity writes the parity files that are damaged or missing, as they are after an upgrade. It writes only while
 // hasSpace returns true. waitForRead returns false to end the work.
 func (d *Disk) VerifyParity(database *pebble.DB, hasSpace func() bool, waitForRead func(size int) bool) {
