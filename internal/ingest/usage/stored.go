@@ -19,7 +19,7 @@ const (
 	// After each report, the first exactSampleSize bytes of stored traces are scanned. After that, one trace is
 	// scanned for each sampleDistance bytes, or samplesPerDoubling times while the size doubles, if that is less.
 	exactSampleSize    = 256 << 10
-	sampleDistance     = 64 << 10
+	sampleDistance     = 256 << 10
 	samplesPerDoubling = 128
 	// calibrationTime is long enough to include the commits of the traces that were estimated in it.
 	calibrationTime = 30 * time.Second

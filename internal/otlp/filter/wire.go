@@ -22,8 +22,21 @@ func (r *reader) readField() bool {
 	if len(data) < 2 {
 		return false
 	}
-	if end := 2 + int(data[1]); data[0]&0x87 == byte(protowire.BytesType) && data[1] < 0x80 && end <= len(data) {
-		r.tag, r.value, r.rest = uint64(data[0]), data[2:end], data[end:]
+	// Nearly all fields have a tag of one byte, and a length or a varint of at most two.
+	start, end := 0, 0
+	switch wireType := protowire.Type(data[0] & 0x87); {
+	case wireType == protowire.BytesType && data[1] < 0x80:
+		start, end = 2, 2+int(data[1])
+	case data[0] < 1<<3:
+	case wireType == protowire.BytesType && len(data) > 2 && data[2] < 0x80:
+		start, end = 3, 3+int(data[1]&0x7f)+int(data[2])<<7
+	case wireType == protowire.Fixed64Type:
+		start, end = 1, 9
+	case wireType == protowire.VarintType && data[1] < 0x80:
+		start, end = 1, 2
+	}
+	if start > 0 && end <= len(data) {
+		r.tag, r.value, r.rest = uint64(data[0]), data[start:end], data[end:]
 		return true
 	}
 	number, wireType, tagSize := protowire.ConsumeTag(data)

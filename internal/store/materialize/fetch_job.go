@@ -7,10 +7,14 @@ import (
 
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/search"
 	"flowdedup/internal/stream"
 )
+
+// expansionSize is the size of a buffer for most traces as OTLP.
+const expansionSize = 128 << 10
 
 // traceVisitor receives the index of a window and its trace, which is nil if spans were declared lost.
 // trace is valid only during the call.
@@ -59,6 +63,8 @@ func (w *worker) storeTraces(
 		merger:          traceMerger{Service: f.Service, needsShape: !f.isForLinks, canJoin: true},
 		canStoreCompact: f.canStoreCompactTraces(), terms: search.TermCollector{Recent: w.recentTerms},
 	}
+	job.compact.expanded = bufferpool.Get(expansionSize)[:0]
+	defer bufferpool.Put(job.compact.expanded)
 	for index, source := range windows {
 		if source.SpanCount > maxBatchedTraceSpans {
 			job.largeIndexes = append(job.largeIndexes, index)

@@ -149,7 +149,9 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 		batch.Set(newKey(partitionTable), m.encodeCursors())
 		m.areCursorsDirty = false
 	}
-	batch.Set(newKey(stateTable), codec.Encode(&m.State))
+	row := codec.Encode(&m.State)
+	batch.Set(newKey(stateTable), row)
+	m.lastDecoded.Store(&decodedState{row: string(row), state: m.State})
 	return nil
 }
 

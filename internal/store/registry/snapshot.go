@@ -54,7 +54,7 @@ func (s *Snapshot) countRows(count int) {
 }
 
 // decodedState is a state row and its content. A traversal opens snapshots for each link of a chain, and decoding would
-// be most of their cost. Snapshots share what state points to, so the state machine decodes its own copy.
+// be most of their cost. Snapshots share what state points to, so the state machine never modifies that.
 type decodedState struct {
 	row   string
 	state ShardState

@@ -18,6 +18,7 @@ const maxPartSize = 1 << 20
 // for their representatives, because only those have a deadline.
 func RunIndexer(ctx context.Context, shard *registry.Shard, view state.View, recent *RecentTerms) error {
 	var first uint64
+	entryCount := 0
 	err := shard.Read(func(snapshot *registry.Snapshot) { first = findFirstUnindexed(snapshot) })
 	for ; err == nil; first += segmentLength {
 		var isLast bool
@@ -28,7 +29,9 @@ func RunIndexer(ctx context.Context, shard *registry.Shard, view state.View, rec
 				view.GetState().AllowsFormat(model.FormatVersion6)
 		})
 		if err == nil {
-			err = indexSegment(ctx, shard, first, recent)
+			builder := &pageBuilder{entries: make([]uint64, 0, entryCount+entryCount/4)}
+			err = indexSegment(ctx, shard, builder, first, recent)
+			entryCount = len(builder.entries)
 		}
 		if isLast {
 			recent.dropOldTraces()
@@ -46,9 +49,10 @@ func findFirstUnindexed(snapshot *registry.Snapshot) uint64 {
 	return first
 }
 
-func indexSegment(ctx context.Context, shard *registry.Shard, first uint64, recent *RecentTerms) error {
+func indexSegment(
+	ctx context.Context, shard *registry.Shard, builder *pageBuilder, first uint64, recent *RecentTerms,
+) error {
 	segment := registry.SearchSegment{First: first, End: first + segmentLength}
-	builder := new(pageBuilder)
 	err := shard.Read(func(snapshot *registry.Snapshot) { segment.Starts = addTerms(builder, snapshot, first, recent) })
 	if err != nil {
 		return err
