@@ -89,6 +89,7 @@ type Handler struct {
 	clients          atomic.Pointer[Clients]
 	mux              *http.ServeMux
 	crossOrigin      *http.CrossOriginProtection
+	results          resultCache
 	unqueuedSlots    *semaphore.Weighted
 	requestDurations *prometheus.HistogramVec
 }

@@ -13,6 +13,7 @@ const featuresPerSpan = 3
 // DistanceMeter measures the distance of shapes from one target: the size of the symmetric difference
 // of their multisets of span features. A changed tag costs 2, and an added or removed leaf 3.
 type DistanceMeter struct {
+	services      []serviceNames
 	names         map[string]bool
 	featureCounts map[uint64]int
 	featureCount  int
@@ -22,7 +23,7 @@ type DistanceMeter struct {
 
 // NewDistanceMeter returns a meter that does not refer to the slices of target.
 func NewDistanceMeter(target *Shape) *DistanceMeter {
-	m := &DistanceMeter{names: map[string]bool{}, featureCounts: map[uint64]int{}}
+	m := &DistanceMeter{services: listServiceNames(target), names: map[string]bool{}, featureCounts: map[uint64]int{}}
 	for _, label := range target.Labels {
 		m.names[label.Name] = true
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/model"
@@ -27,6 +28,8 @@ const (
 	maxEncodedSize = 16 << 10
 	// maxStringSize limits each service name, span name, tag key and tag value.
 	maxStringSize = 1 << 10
+	// cutMarker ends a string that exceeded maxStringSize.
+	cutMarker = "…"
 )
 
 var errMalformed = errors.New("malformed shape")
@@ -134,7 +137,7 @@ type Decoder struct {
 	strings  []string
 	tags     []otlp.Tag
 	variants []uint32
-	// unread is the rest of the input, and text is a copy of the whole input.
+	// unread is the rest of the input, and text is the whole input.
 	unread      []byte
 	text        string
 	isMalformed bool
@@ -143,6 +146,11 @@ type Decoder struct {
 // Decode parses the result of AppendEncoding. The shape's slices are valid until the next call; its strings
 // stay valid.
 func (d *Decoder) Decode(encoded []byte) (*Shape, error) {
+	return d.DecodeInPlace(slices.Clone(encoded))
+}
+
+// DecodeInPlace is Decode without its allocation. The shape's strings are valid only while encoded is unchanged.
+func (d *Decoder) DecodeInPlace(encoded []byte) (*Shape, error) {
 	result, err := d.decodeNodes(encoded, math.MaxInt)
 	if err == nil && result.HasVariants() && len(result.variants) != len(result.Labels) {
 		return nil, errMalformed
@@ -161,7 +169,7 @@ func (d *Decoder) HashRootOperation(encoded []byte) (uint64, error) {
 }
 
 func (d *Decoder) decodeNodes(encoded []byte, maxNodeCount int) (*Shape, error) {
-	d.unread, d.text, d.isMalformed = encoded, string(encoded), false
+	d.unread, d.text, d.isMalformed = encoded, unsafe.String(unsafe.SliceData(encoded), len(encoded)), false
 	d.strings, d.tags = d.strings[:0], d.tags[:0]
 	version := d.readNumber()
 	if version < plainVersion || version > labelKeysVersion {
@@ -256,7 +264,7 @@ func (d *Decoder) readNumber() int {
 
 func cutString(text string) string {
 	if len(text) > maxStringSize {
-		return strings.ToValidUTF8(text[:maxStringSize], "") + "…"
+		return strings.ToValidUTF8(text[:maxStringSize], "") + cutMarker
 	}
 	return text
 }

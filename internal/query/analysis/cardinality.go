@@ -2,11 +2,14 @@ package analysis
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	"flowdedup/internal/otlp"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/records"
 	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
@@ -21,6 +24,20 @@ func (r *reader) getCardinalityReport(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	key := []any{"cardinality", limit, r.State.Identity.GetRules(query.MaxTime).TagKeys}
+	buckets := r.State.Settings.GetBucket(bucket)
+	return records.ComputeIfChanged(ctx, &r.Reader, buckets, key, func() (json.RawMessage, error) {
+		report, err := r.buildCardinalityReport(ctx, bucket, limit)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(report)
+	})
+}
+
+func (r *reader) buildCardinalityReport(
+	ctx context.Context, bucket model.Time, limit int,
+) (_ *api.CardinalityReport, err error) {
 	report, analysis := &api.CardinalityReport{Bucket: bucket.UTC()}, shape.NewCardinalityAnalysis()
 	analysis.MaxSiblingCount = r.State.Identity.GetRules(bucket).MaxSiblingCount
 	recordQuery := registry.RecordQuery{Bucket: bucket, Detail: registry.WithoutCounts}

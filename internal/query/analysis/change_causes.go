@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -272,10 +273,19 @@ func (r *reader) scanKnownFeatures(
 	source := func(ctx context.Context, shard model.Shard, emit func([]uint64) error) error {
 		return r.Registry.VisitKnownFeatures(ctx, shard, features, baseline, emit)
 	}
-	return query.ScanShards(ctx, &r.Request, query.UnorderedScan, source, func(feature uint64) error {
-		visit(feature)
-		return nil
+	key := []any{"features", slices.Sorted(slices.Values(features))}
+	known, err := records.ComputeIfChanged(ctx, &r.Reader, baseline, key, func() ([]uint64, error) {
+		isKnown := map[uint64]bool{}
+		err := query.ScanShards(ctx, &r.Request, query.UnorderedScan, source, func(feature uint64) error {
+			isKnown[feature] = true
+			return nil
+		})
+		return slices.Collect(maps.Keys(isKnown)), err
 	})
+	for _, feature := range known {
+		visit(feature)
+	}
+	return err
 }
 
 // markOmittedFeatures marks the features of the spans that the shapes which omissions matches lack.

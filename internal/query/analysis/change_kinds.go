@@ -7,6 +7,7 @@ import (
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/records"
+	"flowdedup/internal/shape"
 	"flowdedup/internal/store/registry"
 )
 
@@ -38,9 +39,11 @@ type flowChange struct {
 type comparedRanges struct{ current, baseline model.TimeRange }
 
 func (r *reader) newChangeSource(selection *changeSelection, ranges comparedRanges) query.PageSource[flowChange] {
-	source := r.Registry.VisitFlows
-	if !selection.labels.IsEmpty() {
-		source = r.Registry.VisitFlowsWithShapes
+	changed := registry.FlowSelection{
+		Buckets: ranges.current, Baseline: ranges.baseline, Labels: shape.Filter{Service: selection.labels.Service},
+	}
+	source := func(ctx context.Context, shard model.Shard, emit func([]registry.Flow) error) error {
+		return r.Registry.VisitSelectedFlows(ctx, shard, changed, emit)
 	}
 	return query.ConvertPages(source, func(ctx context.Context, flows []registry.Flow) ([]flowChange, error) {
 		classifier := &changeClassifier{reader: r, comparedRanges: ranges}

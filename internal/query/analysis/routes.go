@@ -1,5 +1,4 @@
-// Package analysis serves the reports that compare flows. It reads through records.Reader, and keeps nothing between
-// requests.
+// Package analysis serves the reports that compare flows. It reads through records.Reader.
 //
 // The report of changes classifies every flow by its presence in two ranges of buckets (change_kinds.go), attributes
 // the new flows to causes (change_causes.go), and compares the durations of the others (change_shifts.go). A difference

@@ -18,19 +18,21 @@ import (
 )
 
 // listRecentNames returns the distinct results of getName, other than "", for the labels of recent flows.
-func (r *reader) listRecentNames(ctx context.Context, getName func(*shape.Label) string) ([]string, error) {
+func (r *reader) listRecentNames(
+	ctx context.Context, kind registry.NameKind, service string, getName func(*shape.Label) string,
+) ([]string, error) {
 	times := model.TimeRange{From: r.GetTime().Add(-viewer.DefaultRange), To: query.MaxTime}
-	names, err := viewer.FindNames(ctx, &r.Reader, times, getName)
+	names, err := viewer.FindNames(ctx, &r.Reader, times, kind, service, getName)
 	return slices.Sorted(maps.Keys(names)), err
 }
 
 func (r *reader) listServices(ctx context.Context) ([]string, error) {
-	return r.listRecentNames(ctx, func(label *shape.Label) string { return label.Service })
+	return r.listRecentNames(ctx, registry.ServiceNames, "", func(label *shape.Label) string { return label.Service })
 }
 
 func (r *reader) listOperations(ctx context.Context) ([]string, error) {
 	service := r.Parameters.GetText("service")
-	return r.listRecentNames(ctx, func(label *shape.Label) string {
+	return r.listRecentNames(ctx, registry.SpanNames, service, func(label *shape.Label) string {
 		if label.Service != service {
 			return ""
 		}

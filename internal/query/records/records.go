@@ -78,12 +78,15 @@ func (r *Reader) streamSelection(
 	if selected.Order == registry.ByFingerprint {
 		return r.visitUnsortedPage(ctx, registry.RecordQuery{Bucket: bucket, Detail: detail}, selected, write)
 	}
-	keys, matchCount, err := r.listSortedPage(ctx, bucket, selected)
+	key := []any{"page", selected.Selection, selected.offset, selected.limit}
+	page, err := ComputeIfChanged(ctx, r, r.State.Settings.GetBucket(bucket), key, func() (sortedPage, error) {
+		return r.listSortedPage(ctx, bucket, selected)
+	})
 	if err != nil {
 		return err
 	}
-	output.SetHeader("Flowdedup-Match-Count", strconv.Itoa(matchCount))
-	return r.VisitKeys(ctx, keys, detail, write)
+	output.SetHeader("Flowdedup-Match-Count", strconv.Itoa(page.MatchCount))
+	return r.VisitKeys(ctx, page.Keys, detail, write)
 }
 
 // checkTagKeys fails if the key of one of filters, which are "key" or "key=value", is not in a bucket's tagKeys.

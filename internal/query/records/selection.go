@@ -173,10 +173,13 @@ func (r *Reader) visitUnsortedPage(
 	})
 }
 
-// listSortedPage returns the keys of the page of s in order of rank, and the number of all matches.
-func (r *Reader) listSortedPage(
-	ctx context.Context, bucket model.Time, s *selection,
-) (keys []registry.RecordKey, matchCount int, err error) {
+// sortedPage has the keys of a page in order of rank, and the number of all matches.
+type sortedPage struct {
+	Keys       []registry.RecordKey
+	MatchCount int
+}
+
+func (r *Reader) listSortedPage(ctx context.Context, bucket model.Time, s *selection) (page sortedPage, err error) {
 	limit := s.offset + min(s.limit, math.MaxInt-s.offset)
 	matches := query.TopList[registry.RankedFlow]{Limit: limit, Compare: registry.CompareRanks}
 	recordQuery := registry.RecordQuery{Bucket: bucket, MinTraceCount: s.MinCount, TraceIDPrefix: s.TraceIDPrefix}
@@ -202,13 +205,14 @@ func (r *Reader) listSortedPage(
 		return matches.AddItem(ctx, &r.RequestMemory, match)
 	})
 	if err != nil {
-		return nil, 0, err
+		return page, err
 	}
 	ranked := matches.ListItems()
 	for _, match := range ranked[min(s.offset, len(ranked)):] {
-		keys = append(keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.Fingerprint})
+		page.Keys = append(page.Keys, registry.RecordKey{Bucket: bucket, Fingerprint: match.Fingerprint})
 	}
-	return keys, matches.Count + int(omittedCount.Load()), r.ConfirmRetained(ctx, bucket)
+	page.MatchCount = matches.Count + int(omittedCount.Load())
+	return page, r.ConfirmRetained(ctx, bucket)
 }
 
 // VisitKeys passes the record of each of keys, which were stored when they were listed, to visit.

@@ -27,7 +27,7 @@ func (r *Reader) ReadVerdicts(ctx context.Context, flows []registry.Flow) ([]Flo
 				keys[index].Bucket = flow.FirstSeen
 			}
 		}
-		records, err := r.Registry.GetRecords(ctx, keys, registry.WithoutCounts)
+		records, err := r.Registry.GetRecords(ctx, keys, registry.WithoutShape)
 		if err != nil {
 			return nil, err
 		}

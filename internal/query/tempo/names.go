@@ -25,19 +25,22 @@ func isServiceName(field filter.Field, key string) bool {
 	return key == serviceKey && (field == filter.ResourceAttribute || field == filter.UnscopedAttribute)
 }
 
-// findNames applies getName to the labels whose service the filter of selection does not exclude.
+// findNames returns the names of kind in the labels whose service the filter of selection does not exclude.
 func (r *reader) findNames(
-	ctx context.Context, selection suggestionQuery, getName func(*shape.Label) string,
+	ctx context.Context, selection suggestionQuery, kind registry.NameKind,
 ) (map[string]registry.RecordKey, error) {
 	times := selection.times
 	if times.From == 0 {
 		times.From = min(times.To, r.GetTime()).Add(-viewer.DefaultRange)
 	}
-	return viewer.FindNames(ctx, &r.Reader, times, func(label *shape.Label) string {
-		if !selection.mayMatchService(label.Service) {
+	return viewer.FindNames(ctx, &r.Reader, times, kind, "", func(label *shape.Label) string {
+		switch {
+		case !selection.mayMatchService(label.Service):
 			return ""
+		case kind == registry.ServiceNames:
+			return label.Service
 		}
-		return getName(label)
+		return label.Name
 	})
 }
 
@@ -49,7 +52,7 @@ func (q *suggestionQuery) mayMatchService(service string) bool {
 }
 
 func (r *reader) findServiceNames(ctx context.Context, selection suggestionQuery) (map[string]bool, error) {
-	found, err := r.findNames(ctx, selection, func(label *shape.Label) string { return label.Service })
+	found, err := r.findNames(ctx, selection, registry.ServiceNames)
 	names := map[string]bool{}
 	for name := range found {
 		names[name] = true
@@ -60,7 +63,7 @@ func (r *reader) findServiceNames(ctx context.Context, selection suggestionQuery
 // findSpanNames returns names as they were sent, which a filter compares. A shape has the name after the name rules, so
 // each name that can be the result of a rule is replaced with those in one representative that has it.
 func (r *reader) findSpanNames(ctx context.Context, selection suggestionQuery) (map[string]bool, error) {
-	found, err := r.findNames(ctx, selection, func(label *shape.Label) string { return label.Name })
+	found, err := r.findNames(ctx, selection, registry.SpanNames)
 	if err != nil {
 		return nil, err
 	}

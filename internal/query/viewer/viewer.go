@@ -64,9 +64,11 @@ func RetainIDRewriter(
 }
 
 // FindNames returns the distinct results of getName, other than "", for the labels of the flows in the buckets that
-// overlap times. Each has a record with such a label. getName must be safe for concurrent use.
+// overlap times. Each has a record with such a label. getName must be safe for concurrent use, and read only
+// the names of kind. If service is set, it must return "" for the labels of other services.
 func FindNames(
-	ctx context.Context, r *records.Reader, times model.TimeRange, getName func(*shape.Label) string,
+	ctx context.Context, r *records.Reader, times model.TimeRange, kind registry.NameKind, service string,
+	getName func(*shape.Label) string,
 ) (map[string]registry.RecordKey, error) {
 	type nameMap = map[string]registry.RecordKey
 	listNames := func(ctx context.Context, flows records.DecodedFlows) ([]nameMap, error) {
@@ -83,7 +85,14 @@ func FindNames(
 		return []nameMap{distinct}, err
 	}
 	names := nameMap{}
-	err := records.ScanShapes(ctx, r, query.AlignToBuckets(times, r.State.Settings), listNames, func(page nameMap) error {
+	selection := registry.FlowSelection{
+		Buckets: query.AlignToBuckets(times, r.State.Settings), Labels: shape.Filter{Service: service}, Distinct: kind,
+	}
+	source := func(ctx context.Context, shard model.Shard, emit func([]registry.Flow) error) error {
+		return r.Registry.VisitSelectedFlows(ctx, shard, selection, emit)
+	}
+	selectAny := func(*registry.Flow) bool { return true }
+	err := records.ScanSelectedShapes(ctx, r, source, selection.Buckets, selectAny, listNames, func(page nameMap) error {
 		size := 0
 		for name, record := range page {
 			if _, isKnown := names[name]; !isKnown {

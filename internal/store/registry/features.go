@@ -30,8 +30,8 @@ func (s *Snapshot) findFeatures(rows scan) page[uint64] {
 	}
 	search := shape.NewFeatureSearch(rows.Sought.Features)
 	isKnown := func(flow *Flow) bool { return flow.IsKnownBefore(rows.Sought.Buckets.To) }
-	next := s.visitFlowShapes(rows, rows.Sought.Buckets, isKnown, func(_ FlowPresence, _ model.Time, flow *shape.Shape) {
-		search.AddFlow(flow)
+	next := s.visitFlowShapes(rows, rows.Sought.Buckets, isKnown, func(_ FlowPresence, _ model.Time, encoded []byte) {
+		search.AddFlow(s.decodeShape(encoded))
 	})
 	return page[uint64]{Items: search.Found, Next: next}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/internal/shape"
 )
 
 // FlowPresence describes a flow in a range of buckets.
@@ -27,7 +26,7 @@ func (f *Flow) GetPresence(buckets model.TimeRange, bucketLength time.Duration) 
 // returns page.Next.
 func (s *Snapshot) visitFlowShapes(
 	rows scan, buckets model.TimeRange, isSelected func(*Flow) bool,
-	visit func(flow FlowPresence, firstSeen model.Time, decoded *shape.Shape),
+	visit func(flow FlowPresence, firstSeen model.Time, encoded []byte),
 ) (next []byte) {
 	var flow Flow
 	type missingShape struct {
@@ -41,21 +40,27 @@ func (s *Snapshot) visitFlowShapes(
 		switch presence := flow.GetPresence(buckets, s.machine.settings.Bucket); {
 		case presence.BucketCount == 0 || !isSelected(&flow):
 		case flow.Shape != nil:
-			visit(presence, flow.FirstSeen, s.decodeShape(flow.Shape))
+			visit(presence, flow.FirstSeen, flow.Shape)
 		default:
 			missing = append(missing, missingShape{presence, flow.FirstSeen})
 		}
 		return struct{}{}, maxPageSize / maxExaminedCount
 	}).Next
-	keys, locations := make([]RecordKey, len(missing)), make([]Location, len(missing))
+	keys := make([]RecordKey, len(missing))
 	for index, presence := range missing {
 		keys[index] = presence.Newest
 	}
+	s.visitRecordShapes(keys, func(index int, encoded []byte) {
+		visit(missing[index].FlowPresence, missing[index].firstSeen, encoded)
+	})
+	return next
+}
+
+// visitRecordShapes is visitEncodedShapes for the records at keys, which must be stored.
+func (s *Snapshot) visitRecordShapes(keys []RecordKey, visit func(index int, encoded []byte)) {
+	locations := make([]Location, len(keys))
 	s.visitRecordValues(headerTable, keys, func(index int, value *decoder) {
 		locations[index] = value.readHeader().shapeLocation
 	})
-	s.visitEncodedShapes(locations, func(index int, encoded []byte) {
-		visit(missing[index].FlowPresence, missing[index].firstSeen, s.decodeShape(encoded))
-	})
-	return next
+	s.visitEncodedShapes(locations, visit)
 }

@@ -309,16 +309,23 @@ type flowPage struct {
 	Entries []byte `cbor:",omitempty"`
 }
 
+func (p *flowPage) addEntry(fingerprint, value []byte) {
+	p.Entries = append(growByDoubling(p.Entries, idSize+len(value)+integerSize), fingerprint...)
+	p.Entries = append(appendVarints(p.Entries, uint64(len(value))), value...)
+}
+
 // listFlows returns a page with one item.
 func (s *Snapshot) listFlows(rows scan) page[flowPage] {
 	if rows.Nearest != nil {
 		return s.listNearestFlow(rows)
 	}
+	if rows.Selected != nil {
+		return s.listSelectedFlows(rows)
+	}
 	var item flowPage
 	s.cache.omitsShapes = !rows.WithShapes
 	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (struct{}, int) {
-		item.Entries = append(growByDoubling(item.Entries, idSize+len(value.data)+integerSize), fingerprint.data...)
-		item.Entries = append(appendVarints(item.Entries, uint64(len(value.data))), value.data...)
+		item.addEntry(fingerprint.data, value.data)
 		// A decoded flow is several times as large.
 		return struct{}{}, 2 * (idSize + len(value.data))
 	}).Next

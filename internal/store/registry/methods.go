@@ -54,9 +54,10 @@ type scan struct {
 	MinTraceCount uint64 `cbor:",omitempty"`
 	// TraceIDPrefix is RecordQuery.TraceIDPrefix.
 	TraceIDPrefix []byte `cbor:",omitempty"`
-	// Top is for listRecordsMethod, and Nearest for listFlowsMethod. A peer of format version 5 ignores both.
-	Top     *topQuery     `cbor:",omitempty"`
-	Nearest *NearestQuery `cbor:",omitempty"`
+	// Top is for listRecordsMethod, and the others are for listFlowsMethod. A peer of format version 5 ignores them.
+	Selected *flowSelection `cbor:",omitempty"`
+	Top      *topQuery      `cbor:",omitempty"`
+	Nearest  *NearestQuery  `cbor:",omitempty"`
 }
 
 // page is a prefix of the result of a scan. Next is the Lower of the remainder, or empty at the end.

@@ -109,8 +109,11 @@ func (s *Snapshot) listNearestFlow(rows scan) page[flowPage] {
 		lowerBound FlowCosts
 	}
 	var candidates []candidate
-	addCandidate := func(flow FlowPresence, firstSeen model.Time, decoded *shape.Shape) {
-		if lowerBound, isRelated := meter.ComputeLowerBound(flow, firstSeen, decoded); isRelated {
+	addCandidate := func(flow FlowPresence, firstSeen model.Time, encoded []byte) {
+		if !meter.distances.MayBeRelated(encoded) {
+			return
+		}
+		if lowerBound, isRelated := meter.ComputeLowerBound(flow, firstSeen, s.decodeShape(encoded)); isRelated {
 			candidates = append(candidates, candidate{flow.Newest, lowerBound})
 		}
 	}

@@ -141,12 +141,16 @@ func (s *Snapshot) copyRanges(read packRead) {
 		return
 	}
 	s.visitBlocks(read.ids, make([]byte, blockSize), func(index int, block []byte) {
-		for _, part := range read.parts[read.ids[index]] {
-			if copy(part.destination, block[min(part.offset, len(block)):]) < len(part.destination) {
-				s.recordError(errMalformed)
-			}
-		}
+		s.copyParts(read.parts[read.ids[index]], block)
 	})
+}
+
+func (s *Snapshot) copyParts(parts []blockPart, block []byte) {
+	for _, part := range parts {
+		if copy(part.destination, block[min(part.offset, len(block)):]) < len(part.destination) {
+			s.recordError(errMalformed)
+		}
+	}
 }
 
 // ListLinkTargets returns the targets of the links of the traces at a prefix of locations. The prefix ends once it has

@@ -15,7 +15,8 @@ import (
 const (
 	maxExaminedCount = 1 << 15
 	batchRecordCount = 1 << 10
-	shapeBatchSize   = 256 << 10
+	// shapeBatchBlockCount bounds the copies of shapes. Each batch reads the first block of the next.
+	shapeBatchBlockCount = 32
 )
 
 // IsPastDeadline reports whether a page must end after its current batch.
@@ -55,35 +56,74 @@ func (s *Snapshot) readBatch(b *recordBatch, lower, upper key) (next key) {
 	return next
 }
 
-// visitEncodedShapes passes the shape at each of locations to visit, in any order.
+// blockShapes has the indexes of the shapes that start in a block.
+type blockShapes struct {
+	id      blockID
+	indexes []int32
+}
+
+// visitEncodedShapes passes the shape at each of locations to visit, in any order. It is valid during the call.
 func (s *Snapshot) visitEncodedShapes(locations []Location, visit func(index int, encoded []byte)) {
-	order := make([]int32, len(locations))
-	for index := range order {
-		order[index] = int32(index)
+	var blocks []blockShapes
+	positions := map[blockID]int{}
+	for index := range locations {
+		id := blockID{pack: locations[index].pack, index: locations[index].offset / blockSize}
+		position, isListed := positions[id]
+		if !isListed {
+			position, blocks = len(blocks), append(blocks, blockShapes{id: id})
+			positions[id] = position
+		}
+		blocks[position].indexes = append(blocks[position].indexes, int32(index))
 	}
-	slices.SortFunc(order, func(left, right int32) int {
-		a, b := &locations[left], &locations[right]
-		if a.pack != b.pack {
-			return cmp.Or(cmp.Compare(a.pack.time, b.pack.time), cmp.Compare(a.pack.number, b.pack.number))
-		}
-		return a.offset - b.offset
+	slices.SortFunc(blocks, func(a, b blockShapes) int {
+		return cmp.Or(cmp.Compare(a.id.pack.number, b.id.pack.number), a.id.index-b.id.index)
 	})
-	var batch []Location
-	for ; len(order) > 0 && s.err == nil; order = order[len(batch):] {
-		batch = batch[:0]
-		for size := 0; len(batch) < len(order) && size < shapeBatchSize; size += batch[len(batch)-1].size {
-			batch = append(batch, locations[order[len(batch)]])
-		}
-		shapes := s.readDataList(batch)
-		for position := 0; position < len(shapes) && s.err == nil; position++ {
-			visit(int(order[position]), shapes[position])
-		}
+	buffer := make([]byte, blockSize)
+	for batch := range slices.Chunk(blocks, shapeBatchBlockCount) {
+		s.visitBlockShapes(batch, locations, buffer, visit)
 	}
 }
 
-// decodeShape returns an empty shape after an error. The result is valid until the next call.
+// visitBlockShapes copies only the shapes that continue in a further block.
+func (s *Snapshot) visitBlockShapes(
+	blocks []blockShapes, locations []Location, buffer []byte, visit func(index int, encoded []byte),
+) {
+	read := packRead{parts: map[blockID][]blockPart{}}
+	for _, block := range blocks {
+		read.ids, read.parts[block.id] = append(read.ids, block.id), []blockPart{}
+	}
+	var copiedIndexes []int
+	var copies [][]byte
+	for _, block := range blocks {
+		for _, index := range block.indexes {
+			if location := &locations[index]; location.offset%blockSize+location.size > blockSize {
+				copiedIndexes, copies = append(copiedIndexes, int(index)), append(copies, make([]byte, location.size))
+				read.addRange(location.pack, location.offset, copies[len(copies)-1])
+			}
+		}
+	}
+	s.visitBlocks(read.ids, buffer, func(position int, data []byte) {
+		s.copyParts(read.parts[read.ids[position]], data)
+		if position >= len(blocks) {
+			return
+		}
+		for _, index := range blocks[position].indexes {
+			start := locations[index].offset % blockSize
+			if end := start + locations[index].size; end <= len(data) && s.err == nil {
+				visit(int(index), data[start:end])
+			} else if end <= blockSize {
+				s.recordError(errMalformed)
+			}
+		}
+	})
+	for position := 0; position < len(copies) && s.err == nil; position++ {
+		visit(copiedIndexes[position], copies[position])
+	}
+}
+
+// decodeShape returns an empty shape after an error. The result refers to encoded, and is valid until the next call.
 func (s *Snapshot) decodeShape(encoded []byte) *shape.Shape {
-	decoded, err := s.cache.shapes.Decode(encoded)
+	decoded, err := s.cache.shapes.DecodeInPlace(encoded)
 	if err != nil {
 		s.recordError(err)
 		return new(shape.Shape)

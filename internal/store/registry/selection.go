@@ -148,7 +148,11 @@ func (s *Snapshot) listTopRecords(rows scan) page[*Record] {
 	}
 	s.visitEncodedShapes(top.shapeLocations, func(index int, encoded []byte) {
 		flow := top.unmatched[index]
-		labels, stored := top.Selection.Labels.RemoveFingerprint(flow.Fingerprint), s.decodeShape(encoded)
+		labels := top.Selection.Labels.RemoveFingerprint(flow.Fingerprint)
+		if !labels.MayMatchEncoded(encoded, top.HasIgnoreRule) {
+			return
+		}
+		stored := s.decodeShape(encoded)
 		if labels.IsEmpty() || labels.MatchesShape(stored) {
 			top.matches = append(top.matches, flow)
 		} else if stored.MayOmitLabels(top.HasIgnoreRule) {
