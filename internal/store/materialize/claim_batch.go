@@ -30,8 +30,8 @@ func (b *claimBatch) addTrace(index int, trace *storedTrace) {
 }
 
 // storeClaims fetches and commits the traces of tasks. If spans of a claimed trace were lost, it marks the bucket and
-// searches the windows that opened before limit for another trace.
-func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit model.Time) error {
+// searches the windows that opened before limit for another trace. lane is zero except for large claims.
+func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit model.Time, lane int) error {
 	claims, outcome := joinTasks(tasks)
 	batch, first := &claimBatch{outcome: outcome}, tasks[0].ID
 	table, err := w.lookupMembers(ctx, claims)
@@ -53,6 +53,7 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 		getMark = batch.marker.getMark
 	}
 	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
+	batch.writer.SetLane(lane)
 	if err := batch.writer.CancelAbandonedLinks(ctx, batch.claims); err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func (w *worker) storeClaims(ctx context.Context, tasks []registry.Task, limit m
 	}
 	if err == nil && len(batch.lost) > 0 {
 		if earlier := w.selectTasksThroughLoss(tasks, batch.lost); len(earlier) < len(tasks) {
-			return w.storeClaims(ctx, earlier, limit) // This abandons batch.writer, as an error does.
+			return w.storeClaims(ctx, earlier, limit, lane) // This abandons batch.writer, as an error does.
 		}
 		err = w.replaceClaims(ctx, &batch.outcome, batch.lost, limit)
 	}

@@ -60,7 +60,7 @@ func (w *worker) runBatch(ctx context.Context, tasks []registry.Task, limit mode
 		}
 	}
 	if len(claims) > 0 {
-		err = w.storeClaims(ctx, claims, limit)
+		err = w.storeClaims(ctx, claims, limit, 0)
 	}
 	if err == nil && len(parentChecks) > 0 {
 		err = w.checkExternalParents(ctx, parentChecks)
@@ -83,9 +83,6 @@ func joinTasks(tasks []registry.Task) (members []registry.Member, outcome regist
 // selectBatch returns tasks of queue before limit: those of the oldest interval, or of several small ones. All shards
 // thus divide a backlog at the same times, unless their claims are too few to share requests.
 func (w *worker) selectBatch(snapshot *registry.Snapshot, queue registry.Queue, limit model.Time) []registry.Task {
-	if queue == registry.LargeClaims {
-		return snapshot.ListTasks(queue, limit, 1)
-	}
 	if head := snapshot.State.QueueHeads[queue]; head < limit {
 		// checkExternalParents for one bucket decides whether a flow is new in the next. See also getAnchorLimit.
 		limit = min(limit, w.settings.GetBucket(head).To)

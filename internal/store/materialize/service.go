@@ -207,17 +207,11 @@ func (w *worker) leadShard(ctx context.Context) {
 	defer func() { w.recentTerms = nil }()
 	var workers sync.WaitGroup
 	startWorker := func(name string, run func(context.Context) error) {
-		workers.Go(func() {
-			// The delay comes first, so that the end of leadership is not logged as a failure.
-			for err := run(ctx); host.Sleep(ctx, restartDelay) == nil; err = run(ctx) {
-				w.restarts.Inc()
-				w.logger.Warn("restarting materializer worker", "worker", name, "error", err)
-			}
-		})
+		workers.Go(func() { w.restartOnError(ctx, name, run) })
 	}
 	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, registry.CompleteClaims) })
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
-	startWorker("large", func(ctx context.Context) error { return w.runClaims(ctx, registry.LargeClaims) })
+	startWorker("large", w.runLargeClaims)
 	startWorker("matches", w.runMatches)
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
@@ -237,4 +231,13 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("retention", w.runRetention)
 	workers.Wait()
 	w.takeLargeJob()
+}
+
+// restartOnError calls run until it returns nil or ctx ends.
+func (w *worker) restartOnError(ctx context.Context, name string, run func(context.Context) error) {
+	// The delay comes first, so that the end of leadership is not logged as a failure.
+	for err := run(ctx); err != nil && host.Sleep(ctx, restartDelay) == nil; err = run(ctx) {
+		w.restarts.Inc()
+		w.logger.Warn("restarting materializer worker", "worker", name, "error", err)
+	}
 }

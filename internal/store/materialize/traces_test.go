@@ -11,6 +11,7 @@ import (
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
 )
 
 func newLargeTrace(t *trace) *trace {
@@ -125,7 +126,7 @@ func TestLargeTraceDelaysNoLaterBucketOfKnownFlows(t *testing.T) {
 		p.traceSize, p.blockedID = 1<<30, large.ID
 		f := startFixture(t, 1, p)
 		f.reportUntilDeadline(origin + bucket)
-		require.EqualValues(t, 2, f.getTotals().CompleteCount)
+		require.EqualValues(t, 3, f.getTotals().CompleteCount)
 		for range 2 {
 			for index, expected := range []bool{false, true, false, true} {
 				require.Equal(t, expected, f.isSealed(origin+model.Time(index)*bucket), "bucket %d", index)
@@ -139,6 +140,27 @@ func TestLargeTraceDelaysNoLaterBucketOfKnownFlows(t *testing.T) {
 		require.Equal(t, listKeys(large, target), f.readGroups()[large.TraceKey].Members)
 		f.waitUntilIdle()
 		require.Empty(t, f.GetSummary(0).LargeBuckets)
+	})
+}
+
+// The flow of the second bucket is known. The verdict on that of the third must wait for the blocked trace.
+func TestLargeTraceDelaysNoLaterLargeTraceOfItsShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blocked, neverSeen := newLargeTrace(newTrace(1, interval, 2)), newLargeTrace(newTrace(3, 2*bucket, 6))
+		p := newPipeline(1, []*trace{newTrace(0, 0, 4), blocked, newLargeTrace(newTrace(2, bucket, 4)), neverSeen})
+		p.traceSize, p.blockedID = 1<<30, blocked.ID
+		f := startFixture(t, 1, p)
+		f.reportUntilDeadline(origin + bucket)
+		require.EqualValues(t, 3, f.getTotals().CompleteCount)
+		require.Equal(t, registry.PendingFlow, f.readVerdicts()[neverSeen.TraceKey].novelty)
+		for index, expected := range []bool{false, true, false, true} {
+			require.Equal(t, expected, f.isSealed(origin+model.Time(index)*bucket), "bucket %d", index)
+		}
+
+		for close(p.unblocked); !f.isSealed(origin + 2*bucket); time.Sleep(time.Millisecond) {
+			require.True(t, f.isSealed(origin+bucket), "a bucket stays sealed")
+		}
+		require.NotEqual(t, registry.PendingFlow, f.readVerdicts()[neverSeen.TraceKey].novelty)
 	})
 }
 

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math"
 	"slices"
 
 	"flowdedup/internal/platform/model"
@@ -88,8 +89,48 @@ func (m *machine) advanceSealing() {
 		}
 		return task.Action == AddLargeMember
 	})
+	var waiting []model.Time
+	others.UnjudgedFrom, waiting = m.skipLargeFirstRecords()
 	others.updateProgress()
 	state.OthersSealedTo = max(state.OthersSealedTo, others.GetSealedTo())
 	sealedCount, _ := slices.BinarySearch(state.LargeBuckets, m.settings.GetBucket(state.GetSealedTo()).From)
 	state.LargeBuckets = state.LargeBuckets[sealedCount:]
+	m.sealFinishedLargeBuckets(others.GetSealedTo(), waiting)
+}
+
+// skipLargeFirstRecords returns the lowest anchor of a batch with a record outside LargeBuckets, or zero, and the buckets
+// of the batches before it. Their verdicts may wait for a large trace.
+func (m *machine) skipLargeFirstRecords() (anchor model.Time, waiting []model.Time) {
+	m.scanFirstRecords(func(id BatchID, members *decoder) bool {
+		for _, member := range members.readMembers() {
+			if bucket := member.Record.Bucket; !slices.Contains(m.State.LargeBuckets, bucket) {
+				anchor = id.Anchor
+			} else if !slices.Contains(waiting, bucket) {
+				waiting = append(waiting, bucket)
+			}
+		}
+		return anchor == 0
+	})
+	return anchor, waiting
+}
+
+// sealFinishedLargeBuckets removes those of LargeBuckets that end at or before othersTo, and that neither are in waiting
+// nor have a task for a large trace. It acts only behind a claim of model.FormatVersion6, as earlier replicas do not.
+func (m *machine) sealFinishedLargeBuckets(othersTo model.Time, waiting []model.Time) {
+	if len(m.State.LargeBuckets) < 2 {
+		return
+	}
+	hasVersion6Claim := false
+	for _, task := range append(m.ListTasks(LargeClaims, noAnchor, math.MaxInt), m.ListLargeMemberTasks()...) {
+		hasVersion6Claim = hasVersion6Claim || task.ID.Queue == LargeClaims && task.Action&noveltyFlag != 0
+		waiting = append(waiting, m.settings.GetBucket(task.ID.Anchor).From)
+		for _, member := range task.Members {
+			waiting = append(waiting, m.settings.GetBucket(member.Record.Bucket).From)
+		}
+	}
+	if hasVersion6Claim {
+		m.State.LargeBuckets = slices.DeleteFunc(slices.Clone(m.State.LargeBuckets), func(start model.Time) bool {
+			return m.settings.GetBucket(start).To <= othersTo && !slices.Contains(waiting, start)
+		})
+	}
 }

@@ -88,6 +88,17 @@ func (s *Shard) NewLargeMemberWriter(newestStart model.Time) *Writer {
 	return w
 }
 
+// LaneCount is the number of Writers that a shard can have for LargeClaims at a time.
+const LaneCount = 4
+
+// SetLane precedes all other calls of a Writer for LargeClaims. Concurrent ones need distinct lanes below LaneCount.
+func (w *Writer) SetLane(lane int) {
+	const lanePackQueues Queue = 112 // No task has these.
+	if lane > 0 {
+		w.packQueue = lanePackQueues + Queue(lane)
+	}
+}
+
 // PutTrace copies the link targets and the TracesData of a trace, and returns their location.
 func (w *Writer) PutTrace(linkTargets []model.TraceID, data []byte) Location {
 	return w.traces.writeContent(linkTargets, data)

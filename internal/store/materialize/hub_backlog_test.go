@@ -9,24 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/model"
-	"flowdedup/test/knownissues"
 )
-
-func TestLargeTraceDelaysNoLaterLargeTraceOfItsShard(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		blocked := newLargeTrace(newTrace(1, 0, 2))
-		p := newPipeline(1, []*trace{blocked, newLargeTrace(newTrace(2, bucket, 4))})
-		p.traceSize, p.blockedID = 1<<30, blocked.ID
-		f := startFixture(t, 1, p)
-		f.reportUntilDeadline(origin + bucket)
-		require.True(t, f.isSealed(origin+2*bucket))
-		if !f.isSealed(origin + bucket) {
-			failure = fmt.Errorf("at the deadline of the second bucket, sealing has reached %s", f.getSealedTo())
-		}
-	})
-	knownissues.ExpectFailure(t, failure)
-}
 
 func TestHubDelaysNoEarlierBucketOfItsBacklog(t *testing.T) {
 	require.NoError(t, checkBucketBeforeHubIsSealed(t, 100, 2*bucket))
