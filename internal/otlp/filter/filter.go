@@ -5,7 +5,10 @@
 // span template or a Bloom filter exclude it without the span. docs/filters.md has the language.
 package filter
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Filter is a parsed filter. It is immutable.
 type Filter struct {
@@ -55,6 +58,7 @@ type Equality struct {
 	Key   string
 	// Value is a string, a bool, an int64, or a float64 that equals no int64. A status and a kind are their OTLP codes,
 	// and a duration is in nanoseconds. An attribute also satisfies it as a double, or as an element of an array.
+	// With a time.Duration, the equality stands for any duration of at least that.
 	Value any
 }
 
@@ -73,6 +77,9 @@ func (f *Filter) MayMatch(mayContain func(Equality) bool) bool {
 func (c *comparison) mayBeSatisfied(mayContain func(Equality) bool) (isPossible bool) {
 	if c.operator == equal {
 		return mayContain(Equality{c.field, c.key, c.literal.toAny()})
+	}
+	if c.field == Duration && !c.operator.accepts(-1) {
+		return mayContain(Equality{Field: Duration, Value: time.Duration(c.literal.integer)})
 	}
 	if c.operator != matches || c.alternatives == nil {
 		return true

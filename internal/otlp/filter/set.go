@@ -171,10 +171,15 @@ func (s *Set) MatchSpan(resource *Resource, span []byte) Mask {
 			state.addSpanField(fields.tag, fields.value)
 		}
 	}
+	return state.finish(resource, getSpanDuration(startTime, endTime))
+}
+
+// getSpanDuration returns -1 for a span without valid times.
+func getSpanDuration(startTime, endTime uint64) time.Duration {
 	if startTime == 0 || endTime < startTime || endTime > math.MaxInt64 {
-		return state.finish(resource, -1)
+		return -1
 	}
-	return state.finish(resource, time.Duration(endTime-startTime))
+	return time.Duration(endTime - startTime)
 }
 
 func (e *evaluation) addSpanField(tag uint64, content []byte) {

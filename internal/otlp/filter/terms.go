@@ -3,6 +3,8 @@ package filter
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -26,8 +28,18 @@ func hashTerm(keyHash uint64, v *value) uint64 {
 
 func hashIntrinsic(field Field, v value) uint64 { return hashTerm(uint64(field)<<8, &v) }
 
+// A trace has a term for each power of two that its longest span lasts in nanoseconds, from minDurationExponent on.
+// That is about a millisecond, which nearly every trace exceeds.
+const minDurationExponent = 20
+
+func getDurationExponent(duration time.Duration) int { return bits.Len64(uint64(max(duration, 0))) - 1 }
+
+func hashDurationExponent(exponent int) uint64 {
+	return hashIntrinsic(Duration, newInteger(int64(exponent)))
+}
+
 // GetTerm returns a term that VisitTerms passes for every trace with a span that satisfies e. There is none for a
-// duration, nor for the default of an intrinsic, which a span need not encode.
+// short duration, nor for the default of an intrinsic, which a span need not encode.
 func (e Equality) GetTerm() (term uint64, hasTerm bool) {
 	var literal value
 	switch typed := e.Value.(type) {
@@ -35,6 +47,8 @@ func (e Equality) GetTerm() (term uint64, hasTerm bool) {
 		literal = newString([]byte(typed))
 	case int64:
 		literal = newInteger(typed)
+	case time.Duration:
+		literal = newInteger(int64(typed))
 	case float64:
 		literal = newNumber(typed)
 	case bool:
@@ -46,11 +60,16 @@ func (e Equality) GetTerm() (term uint64, hasTerm bool) {
 	if e.Field <= UnscopedAttribute {
 		return hashTerm(xxh3.HashString(e.Key), &literal), true
 	}
-	return hashIntrinsic(e.Field, literal), e.Field != Duration && (len(literal.text) > 0 || literal.integer != 0)
+	if e.Field == Duration {
+		exponent := getDurationExponent(time.Duration(literal.integer))
+		return hashDurationExponent(exponent), exponent >= minDurationExponent
+	}
+	return hashIntrinsic(e.Field, literal), len(literal.text) > 0 || literal.integer != 0
 }
 
 // VisitTerms passes the terms of a TracesData to visit, with repetitions.
 func VisitTerms(data []byte, visit func(term uint64)) {
+	var longest time.Duration
 	for resourceSpans := (reader{rest: data}); resourceSpans.findField(wire.TagResourceSpans); {
 		for fields := (reader{rest: resourceSpans.value}); fields.readField(); {
 			switch fields.tag {
@@ -58,14 +77,19 @@ func VisitTerms(data []byte, visit func(term uint64)) {
 				visitAttributeList(fields.value, wire.TagResourceAttribute, visit)
 			case wire.TagContainerChild:
 				for spans := (reader{rest: fields.value}); spans.findField(wire.TagContainerChild); {
-					visitSpanTerms(spans.value, visit)
+					longest = max(longest, visitSpanTerms(spans.value, visit))
 				}
 			}
 		}
 	}
+	for exponent := getDurationExponent(longest); exponent >= minDurationExponent; exponent-- {
+		visit(hashDurationExponent(exponent))
+	}
 }
 
-func visitSpanTerms(span []byte, visit func(term uint64)) {
+// visitSpanTerms returns the duration of span, whose terms it omits.
+func visitSpanTerms(span []byte, visit func(term uint64)) time.Duration {
+	var startTime, endTime uint64
 	hashCode := func(field Field, varint []byte) uint64 {
 		code, _ := binary.Uvarint(varint)
 		return hashIntrinsic(field, newInteger(int64(int32(code))))
@@ -84,8 +108,13 @@ func visitSpanTerms(span []byte, visit func(term uint64)) {
 			}
 		case wire.TagEvent:
 			visitAttributeList(fields.value, wire.TagEventAttribute, visit)
+		case wire.TagStartTime:
+			startTime = binary.LittleEndian.Uint64(fields.value)
+		case wire.TagEndTime:
+			endTime = binary.LittleEndian.Uint64(fields.value)
 		}
 	}
+	return getSpanDuration(startTime, endTime)
 }
 
 func visitAttributeList(message []byte, tag uint64, visit func(term uint64)) {

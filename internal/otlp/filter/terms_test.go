@@ -1,12 +1,14 @@
 package filter_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	resourcepb "go.opentelemetry.io/proto/otlp/resource/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/otlptest"
@@ -37,6 +39,33 @@ func TestTermsExcludeNoTraceThatMatches(t *testing.T) {
 		}
 	}
 	require.Greater(t, excludedCount, 100)
+}
+
+func TestTermsExcludeTracesThatAreLessThanHalfAsLongAsAFilterRequires(t *testing.T) {
+	for _, duration := range []uint64{0, 1<<20 - 1, 1 << 20, 1<<30 - 1, 1 << 30, 1 << 62} {
+		var spans []byte
+		for _, length := range []uint64{duration, duration / 3} {
+			span := &tracepb.Span{StartTimeUnixNano: 5, EndTimeUnixNano: 5 + length}
+			spans = append(spans, otlptest.EncodeField(2, encodeMessage(t, span))...)
+		}
+		data, terms := otlptest.EncodeField(1, otlptest.EncodeField(2, spans)), map[uint64]bool{}
+		filter.VisitTerms(data, func(term uint64) { terms[term] = true })
+		for _, operator := range []string{"=", "!=", "<", "<=", ">", ">="} {
+			for _, literal := range []uint64{0, duration / 3, duration, duration + 1, 1 << 20, 1 << 31} {
+				parsed, err := filter.Parse(fmt.Sprintf("{ duration %s %dns }", operator, literal))
+				require.NoError(t, err)
+				mayMatch := parsed.MayMatch(func(equality filter.Equality) bool {
+					term, hasTerm := equality.GetTerm()
+					return !hasTerm || terms[term]
+				})
+				if filter.NewSet(parsed).MatchTraces(data) != 0 {
+					require.True(t, mayMatch, "%d %s %d", duration, operator, literal)
+				} else if operator[0] == '>' && literal >= max(2*duration, 1<<20) {
+					require.False(t, mayMatch, "%d %s %d", duration, operator, literal)
+				}
+			}
+		}
+	}
 }
 
 // Search indexes store terms.
