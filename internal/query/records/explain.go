@@ -33,7 +33,10 @@ type windowEvidence struct {
 	isArchived bool
 }
 
-func (r *Reader) getExplanation(ctx context.Context) (any, error) {
+// explainer is the state of a request for an explanation.
+type explainer struct{ *Reader }
+
+func (r *explainer) getExplanation(ctx context.Context) (any, error) {
 	var id model.TraceID
 	r.Parameters.ReadValue("trace_id", &id)
 	startRanges := recovery.ListStartRanges(&r.Request, r.Parameters.GetTime("time", 0))
@@ -80,7 +83,7 @@ func (r *Reader) getExplanation(ctx context.Context) (any, error) {
 }
 
 // addArchivedWindows searches startRanges, up to end, until one of them has a window, whether archived or not.
-func (r *Reader) addArchivedWindows(
+func (r *explainer) addArchivedWindows(
 	ctx context.Context, id model.TraceID, windows map[model.Time]windowEvidence, startRanges []model.TimeRange,
 	end model.Time,
 ) error {
@@ -101,7 +104,7 @@ func (r *Reader) addArchivedWindows(
 }
 
 // describeUnknownTrace lists what can have become of a trace that has opened no window since knownFrom.
-func (r *Reader) describeUnknownTrace(knownFrom model.Time, summary *StoreSummary) string {
+func (r *explainer) describeUnknownTrace(knownFrom model.Time, summary *StoreSummary) string {
 	if r.State.Archive.IsEnabled() {
 		return "The trace is neither stored nor archived" + recovery.DescribeArchive(r.State) + "."
 	}
@@ -135,7 +138,7 @@ func (r *Reader) fetchTraceState(ctx context.Context, id model.TraceID) (assembl
 }
 
 // collectEvidence returns the windows of id by start. summary was read after state.
-func (r *Reader) collectEvidence(
+func (r *explainer) collectEvidence(
 	ctx context.Context, id model.TraceID, state assembly.TraceState, summary *StoreSummary,
 ) (windows map[model.Time]windowEvidence, err error) {
 	windows = map[model.Time]windowEvidence{}
@@ -166,7 +169,7 @@ func (r *Reader) collectEvidence(
 	return windows, err
 }
 
-func (r *Reader) explainWindow(
+func (r *explainer) explainWindow(
 	ctx context.Context, trace model.TraceKey, evidence windowEvidence,
 ) (api.TraceWindow, error) {
 	settings := r.State.Settings
@@ -204,7 +207,7 @@ func (r *Reader) explainWindow(
 
 // findLateMark reports whether a record of the trace has its late mark, which is stored before assembly forgets the
 // trace. A group that the trace joined later may lack it.
-func (r *Reader) findLateMark(ctx context.Context, trace model.TraceKey, evidence windowEvidence) (bool, error) {
+func (r *explainer) findLateMark(ctx context.Context, trace model.TraceKey, evidence windowEvidence) (bool, error) {
 	keys := slices.Clip(query.TakePrefix(evidence.groups, maxExplainedRecordCount))
 	for _, membership := range query.TakePrefix(evidence.kept, maxExplainedRecordCount) {
 		keys = append(keys, membership.Member.Record)

@@ -24,8 +24,11 @@ func (c lateCounts) addCount(count model.LateCount) {
 	c[count.Service].Merge(&count)
 }
 
+// lateReporter is the state of a request for the report of late spans.
+type lateReporter struct{ *Reader }
+
 // addLateCount is lateCounts.addCount within the read budget.
-func (r *Reader) addLateCount(ctx context.Context, counts lateCounts, count *model.LateCount) error {
+func (r *lateReporter) addLateCount(ctx context.Context, counts lateCounts, count *model.LateCount) error {
 	isNew := counts[count.Service] == nil
 	counts.addCount(*count)
 	if !isNew {
@@ -43,7 +46,7 @@ func (c lateCounts) listByCount() []*model.LateCount {
 }
 
 // streamLateReport writes an api.LateReport. It holds the counts of one bucket at a time.
-func (r *Reader) streamLateReport(ctx context.Context, output *query.ResponseStream) error {
+func (r *lateReporter) streamLateReport(ctx context.Context, output *query.ResponseStream) error {
 	starts := r.Parameters.GetBucketRange("", model.TimeRange{To: query.MaxTime}, r.State.Settings)
 	service := summary.NewTruncatedService([]byte(r.Parameters.GetText("service"))).Name
 	isSummary := r.Parameters.GetFlag("summary")
@@ -83,7 +86,7 @@ func (r *Reader) streamLateReport(ctx context.Context, output *query.ResponseStr
 }
 
 // writeLateTotals writes api.LateReport.Services.
-func (r *Reader) writeLateTotals(ctx context.Context, output *query.ResponseStream, totals lateCounts) error {
+func (r *lateReporter) writeLateTotals(ctx context.Context, output *query.ResponseStream, totals lateCounts) error {
 	for batch := range slices.Chunk(totals.listByCount(), LookupBatchSize/model.MaxLateSamples) {
 		var samples []model.TraceID
 		for _, count := range batch {
@@ -110,7 +113,7 @@ func (r *Reader) writeLateTotals(ctx context.Context, output *query.ResponseStre
 }
 
 // writeLateBuckets writes the counts of each of buckets and returns their sums.
-func (r *Reader) writeLateBuckets(
+func (r *lateReporter) writeLateBuckets(
 	ctx context.Context, output *query.ResponseStream, buckets []model.Time, service string,
 ) (lateCounts, error) {
 	totals := lateCounts{}
@@ -133,7 +136,7 @@ func (r *Reader) writeLateBuckets(
 }
 
 // readLateCounts sums the buckets that start in starts, for service or, if that is empty, for each service.
-func (r *Reader) readLateCounts(ctx context.Context, starts model.TimeRange, service string) (lateCounts, error) {
+func (r *lateReporter) readLateCounts(ctx context.Context, starts model.TimeRange, service string) (lateCounts, error) {
 	counts := lateCounts{}
 	source := func(ctx context.Context, shard model.Shard, emit func([]*model.LateCount) error) error {
 		// The order of shards selects the sample IDs. With its pages joined, a shard need not wait for the earlier ones.
@@ -161,7 +164,7 @@ func (r *Reader) readLateCounts(ctx context.Context, starts model.TimeRange, ser
 	})
 }
 
-func (r *Reader) writeLateCounts(output *query.ResponseStream, bucket time.Time, counts lateCounts) error {
+func (r *lateReporter) writeLateCounts(output *query.ResponseStream, bucket time.Time, counts lateCounts) error {
 	for _, count := range counts.listByCount() {
 		late := describeLateCount(count, r.State.Settings)
 		late.Bucket = bucket

@@ -24,8 +24,11 @@ const (
 	storePollInterval = 50 * time.Millisecond
 )
 
+// pinner is the state of a request for a pin.
+type pinner struct{ *Reader }
+
 // pinTrace responds once the pin and the late spans that were acknowledged before the request are durable.
-func (r *Reader) pinTrace(ctx context.Context) (any, error) {
+func (r *pinner) pinTrace(ctx context.Context) (any, error) {
 	var id model.TraceID
 	r.Parameters.ReadValue("trace_id", &id)
 	starts := model.TimeRange{From: r.Parameters.GetTime("window_start", 0), To: query.MaxTime}
@@ -62,7 +65,7 @@ func (r *Reader) pinTrace(ctx context.Context) (any, error) {
 
 // pinCurrentWindow returns the pinned window, and a state that has every span from before the request. Waiting for that
 // state takes seconds, in which a window could be released, so the first attempt precedes it.
-func (r *Reader) pinCurrentWindow(
+func (r *pinner) pinCurrentWindow(
 	ctx context.Context, id model.TraceID, starts model.TimeRange,
 ) (trace model.TraceKey, current assembly.TraceState, err error) {
 	memberships, err := r.FindTrace(ctx, id)
@@ -90,7 +93,7 @@ func (r *Reader) pinCurrentWindow(
 	return trace, current, err
 }
 
-func (r *Reader) describeUnpinnedTrace(ctx context.Context, id model.TraceID, starts model.TimeRange) error {
+func (r *pinner) describeUnpinnedTrace(ctx context.Context, id model.TraceID, starts model.TimeRange) error {
 	archived, err := recovery.ListArchivedWindows(ctx, &r.Request, id, starts)
 	switch {
 	case err != nil:
@@ -103,7 +106,7 @@ func (r *Reader) describeUnpinnedTrace(ctx context.Context, id model.TraceID, st
 }
 
 // pinRecoverableWindow returns the zero key if no window of known that opened in starts can be pinned.
-func (r *Reader) pinRecoverableWindow(
+func (r *pinner) pinRecoverableWindow(
 	ctx context.Context, id model.TraceID, starts model.TimeRange, known assembly.TraceState,
 	memberships []registry.Membership,
 ) (pinned model.TraceKey, err error) {
@@ -119,7 +122,7 @@ func (r *Reader) pinRecoverableWindow(
 }
 
 // pinWindow returns trace, or the zero key if it cannot be pinned.
-func (r *Reader) pinWindow(ctx context.Context, trace model.TraceKey, isStored bool) (model.TraceKey, error) {
+func (r *pinner) pinWindow(ctx context.Context, trace model.TraceKey, isStored bool) (model.TraceKey, error) {
 	if trace.Start < r.State.GetExpiryHorizon() {
 		return model.TraceKey{}, nil
 	}
@@ -132,7 +135,7 @@ func (r *Reader) pinWindow(ctx context.Context, trace model.TraceKey, isStored b
 }
 
 // pinLateSpans returns the number of the recoverable spans of trace that arrived in arrivals, which it stores.
-func (r *Reader) pinLateSpans(ctx context.Context, trace model.TraceKey, arrivals model.TimeRange) (int, error) {
+func (r *pinner) pinLateSpans(ctx context.Context, trace model.TraceKey, arrivals model.TimeRange) (int, error) {
 	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, trace.ID, arrivals, 0)
 	if err != nil || spans.ReadAt == nil {
 		return 0, err
@@ -154,7 +157,7 @@ func (r *Reader) pinLateSpans(ctx context.Context, trace model.TraceKey, arrival
 	return spanCount, err
 }
 
-func (r *Reader) waitUntilStored(ctx context.Context, trace model.TraceKey) (api.TraceState, error) {
+func (r *pinner) waitUntilStored(ctx context.Context, trace model.TraceKey) (api.TraceState, error) {
 	isTrace := func(membership registry.Membership) bool { return membership.Member.Trace == trace }
 	for deadline := time.Now().Add(storeTimeout); time.Now().Before(deadline); {
 		memberships, err := r.FindTrace(ctx, trace.ID)

@@ -7,7 +7,11 @@
 // package recovery (trace_lookup.go). kept.go lists the kept traces, and pin.go has the only route that writes.
 package records
 
-import "flowdedup/internal/query"
+import (
+	"context"
+
+	"flowdedup/internal/query"
+)
 
 // Reader reads records for one request.
 type Reader struct {
@@ -31,13 +35,17 @@ func RegisterRoutes(handler *query.Handler) {
 	router.HandleStream("GET /api/v1/buckets/{start}/representatives", (*Reader).streamRepresentatives)
 	router.HandleStream("GET /api/v1/buckets/{start}/flows", (*Reader).streamFlows)
 	router.HandleStream("GET /api/v1/traces/{trace_id}", (*Reader).streamTrace)
-	router.HandleStream("GET /api/v1/late", (*Reader).streamLateReport)
+	router.HandleStream("GET /api/v1/late", func(r *Reader, ctx context.Context, output *query.ResponseStream) error {
+		return (&lateReporter{r}).streamLateReport(ctx, output)
+	})
 	router.HandleStream("GET /api/v1/buckets/{start}/traces", (*Reader).streamDump)
 	router.HandleStream("GET /api/v1/buckets/{start}/flows/{fingerprint}", (*Reader).streamOneFlow)
 	router.HandleJSON("GET /api/v1/flows/{fingerprint}", (*Reader).getFlowHistory)
 	router.HandleStream("GET /api/v1/traces/{trace_id}/late", (*Reader).streamLateSpans)
-	router.HandleJSON("GET /api/v1/traces/{trace_id}/explanation", (*Reader).getExplanation)
-	router.HandleJSON("POST /api/v1/traces/{trace_id}/pin", (*Reader).pinTrace)
+	router.HandleJSON("GET /api/v1/traces/{trace_id}/explanation",
+		func(r *Reader, ctx context.Context) (any, error) { return (&explainer{r}).getExplanation(ctx) })
+	router.HandleJSON("POST /api/v1/traces/{trace_id}/pin",
+		func(r *Reader, ctx context.Context) (any, error) { return (&pinner{r}).pinTrace(ctx) })
 	router.HandleStream("GET /api/v1/keep/traces", (*Reader).streamKeptTraces)
 	router.HandleStream("GET /api/v1/keep/traces/{trace_id}", (*Reader).streamKeptTrace)
 }
