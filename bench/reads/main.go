@@ -27,6 +27,7 @@ type benchmark struct {
 	FlowCount     int    `name:"flows" default:"40000" help:"Number of flows in a full bucket."`
 	OldFlowCount  int    `name:"old-flows" help:"Number of flows in all buckets but the first and the last 8."`
 	RepeatCount   int    `name:"repeats" default:"9" help:"Number of timed requests of each query."`
+	UserCount     int    `name:"users" help:"Time this many concurrent users of the web page instead."`
 
 	Only regexp.Regexp `default:"." help:"Time only the queries whose names match this regular expression."`
 
@@ -75,6 +76,9 @@ func (b *benchmark) runBenchmark(ctx context.Context) error {
 	}
 	fmt.Printf("%d nodes, %d buckets of %d flows, %d traces in the newest\n",
 		len(b.nodes), len(buckets), b.FlowCount, buckets[len(buckets)-1].TraceCount)
+	if b.UserCount > 0 {
+		return b.timeUsers(ctx, buckets[len(buckets)-1])
+	}
 	return b.timeQueries(ctx, buckets)
 }
 

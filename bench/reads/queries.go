@@ -70,6 +70,8 @@ func (b *benchmark) listQueries(ctx context.Context, buckets []api.Bucket) ([]qu
 			added[0].RootService, recentStart.UnixMicro()), `"total":0`, 1},
 		{"Grafana search for an absent tag",
 			search + added[0].RootService + "&tags=" + url.QueryEscape(`{"user.id":"none"}`), `"total":0`, 1},
+		{"Grafana search for slow spans", strings.TrimSuffix(search, "service=") + "minDuration=1h", `"total":0`, 1},
+		{"search for an absent value", "/api/v1/search?q=" + url.QueryEscape(`{ span.user.id = "none" }`), `"traces":[]`, 1},
 		{"stream all flows", bucket + "/flows", record, b.FlowCount},
 		{"stream all representatives", bucket + "/representatives", `"resourceSpans"`, b.FlowCount},
 		{"stream a dump", bucket + "/traces", `"resourceSpans"`, b.FlowCount},
@@ -137,15 +139,11 @@ func (b *benchmark) timeSeries(ctx context.Context, series []query) error {
 		return err
 	}
 	for index, query := range series {
-		body.Reset()
-		start := time.Now()
-		if err := readResponse(ctx, "http://"+b.nodes[index%len(b.nodes)].API+query.path, &body); err != nil {
-			return fmt.Errorf("%s: %w", query.name, err)
+		duration, err := b.timeQuery(ctx, index, query, &body)
+		if err != nil {
+			return err
 		}
-		milliseconds = append(milliseconds, time.Since(start).Seconds()*1000)
-		if count := bytes.Count(body.Bytes(), []byte(query.marker)); count < query.minCount {
-			return fmt.Errorf("%s: %s occurs %d times, expected at least %d", query.name, query.marker, count, query.minCount)
-		}
+		milliseconds = append(milliseconds, duration)
 	}
 	endCPU, err := b.readCPUSeconds(ctx)
 	slices.Sort(milliseconds)
@@ -153,6 +151,21 @@ func (b *benchmark) timeSeries(ctx context.Context, series []query) error {
 	fmt.Printf("%-32s %9d %10.1f %8.1f %8.1f %14.1f %8d\n", series[0].name, count, milliseconds[count/2],
 		milliseconds[count*99/100], milliseconds[count-1], (endCPU-startCPU)*1000/float64(count), body.Len()>>10)
 	return err
+}
+
+// timeQuery sends request to the node that number selects, checks the answer, and returns the time in milliseconds.
+func (b *benchmark) timeQuery(ctx context.Context, number int, request query, body *bytes.Buffer) (float64, error) {
+	body.Reset()
+	start := time.Now()
+	if err := readResponse(ctx, "http://"+b.nodes[number%len(b.nodes)].API+request.path, body); err != nil {
+		return 0, fmt.Errorf("%s: %w", request.name, err)
+	}
+	milliseconds := time.Since(start).Seconds() * 1000
+	if count := bytes.Count(body.Bytes(), []byte(request.marker)); count < request.minCount {
+		return 0, fmt.Errorf("%s: %s occurs %d times, expected at least %d",
+			request.name, request.marker, count, request.minCount)
+	}
+	return milliseconds, nil
 }
 
 // readCPUSeconds returns the CPU time of all nodes together.
