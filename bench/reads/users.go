@@ -42,7 +42,7 @@ func listActivities(bucket api.Bucket, flows []api.Flow) []activity {
 			{"flows of a service", page + "&service=" + flow.RootService, record, 1},
 			{"text search", page + "&search=" + url.QueryEscape(words[len(words)-1]), record, 1},
 			{"changes", changes + "&limit=50", record, 2},
-			{"difference", "/api/v1/flows/" + flow.Fingerprint.String() + "/difference", record, 2},
+			{"difference", "/api/v1/flows/" + flow.Fingerprint.String() + "/difference", record, 1},
 			{"cardinality", "/api/v1/buckets/" + start + "/cardinality", `"excess_flow_count"`, 20},
 		}
 		return views[rand.IntN(len(views)):][:1]

@@ -1,8 +1,10 @@
 package filter_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,18 +75,20 @@ func TestMayMatchAsksForEqualities(t *testing.T) {
 	parsed := parseValid(t, `{ resource.a = "x" && (span.b = 2.0 || .c = 2.5 || event.d = true) && duration > 1s }`)
 	mayMatch := func(present ...filter.Equality) bool {
 		return parsed.MayMatch(func(asked filter.Equality) bool {
-			return len(present) > 0 && asked == present[0] || len(present) > 1 && asked == present[1]
+			return slices.Contains(present, asked)
 		})
 	}
 	service := filter.Equality{Field: filter.ResourceAttribute, Key: "a", Value: "x"}
-	require.False(t, mayMatch(service))
+	duration := filter.Equality{Field: filter.Duration, Value: time.Second}
+	require.False(t, mayMatch(service, duration))
 	for _, alternative := range []filter.Equality{
 		{Field: filter.SpanAttribute, Key: "b", Value: int64(2)},
 		{Field: filter.UnscopedAttribute, Key: "c", Value: 2.5},
 		{Field: filter.EventAttribute, Key: "d", Value: true},
 	} {
-		require.False(t, mayMatch(alternative))
-		require.True(t, mayMatch(service, alternative))
+		require.False(t, mayMatch(alternative, duration))
+		require.False(t, mayMatch(service, alternative))
+		require.True(t, mayMatch(service, alternative, duration))
 	}
 }
 
