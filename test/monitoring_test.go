@@ -19,7 +19,7 @@ func TestAlertsDashboardAndManualNameExportedMetrics(t *testing.T) {
 	t.Parallel()
 	backend := httptest.NewServer(http.NotFoundHandler())
 	defer backend.Close()
-	cluster := startSecureCluster(t, "--export-endpoint="+backend.URL)
+	cluster := startSecureCluster(t, "--export-endpoint="+backend.URL, "--archive-url=file://"+t.TempDir())
 	// A metric with labels is exported only after its first event.
 	cluster.requireRights(cluster.loadCertificate("read"), "", []string{"read"})
 	cluster.GetStats()
