@@ -9,8 +9,6 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/klauspost/compress/gzhttp"
-	"github.com/klauspost/compress/gzip"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"flowdedup/internal/platform/connlimit"
@@ -46,9 +44,6 @@ func (n *Node) buildRoutes() http.Handler {
 	routes.Handle("GET /", n.requireRight(credential.Read, n.queries))
 	routes.Handle("GET /metrics",
 		n.requireRight(credential.Metrics, promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{})))
-	// NewWrapper fails only for an invalid option.
-	compress, _ := gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false))
-	routes.Handle("GET /metrics/traffic", n.requireRight(credential.Read, compress(n.queries)))
 	routes.Handle("GET /healthz", probe.NewHandler(func(context.Context) error { return nil }))
 	routes.Handle("GET /readyz", probe.NewHandler(func(context.Context) error { return n.CheckReadiness() }))
 	routes.Handle("GET /rolloutz", probe.NewHandler(n.checkRollout))

@@ -56,7 +56,7 @@ type seriesSet struct {
 func (r *reader) readSeries(ctx context.Context) (*seriesSet, error) {
 	set := &seriesSet{others: map[traffic.Series]*counters.Entry{}}
 	return set, r.scanPages(ctx, func(page counters.Page) error {
-		if err := r.RetainMemory(ctx, len(page.Entries)); err != nil {
+		if err := r.RetainMemory(ctx, len(page.Operations)+len(page.Edges)); err != nil {
 			return err
 		}
 		set.pages = append(set.pages, page)
@@ -91,10 +91,10 @@ func (s *seriesSet) addOtherService(entry *counters.Entry) error {
 	return nil
 }
 
-// visitEntries visits each series once.
-func (s *seriesSet) visitEntries(visit func(*counters.Entry) error) error {
+// visitEntries visits each edge or each operation once.
+func (s *seriesSet) visitEntries(areEdges bool, visit func(*counters.Entry) error) error {
 	for _, page := range s.pages {
-		if err := page.VisitEntries(func(entry *counters.Entry) error {
+		if err := page.GetEntries(areEdges).VisitEach(func(entry *counters.Entry) error {
 			if entry.Service == model.OtherServices {
 				return nil
 			}
@@ -104,6 +104,9 @@ func (s *seriesSet) visitEntries(visit func(*counters.Entry) error) error {
 		}
 	}
 	for _, entry := range s.others {
+		if (entry.Kind == traffic.Edge) != areEdges {
+			continue
+		}
 		if err := visit(entry); err != nil {
 			return err
 		}

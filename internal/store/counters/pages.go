@@ -17,10 +17,12 @@ type Entry struct {
 	Totals
 }
 
+// Entries has the result of traffic.AppendSeries, and the totals, of each of some series.
+type Entries []byte
+
 // Page has the entries in a range of traffic.Key.GetHash, so a read can continue on another replica.
 type Page struct {
-	// Entries has the result of traffic.AppendSeries, and the totals, of each.
-	Entries []byte
+	Operations, Edges Entries
 	// Next is the start of the next page's range, or zero.
 	Next uint64
 	// The caller of ReadPage sets the other fields. CountedTo is the window start before which all spans are
@@ -55,12 +57,13 @@ func (s *Store) ReadPage(from, rowEnd uint64) (page Page, isCurrent bool) {
 	hashsort.Sort(selected, func(item *keyedNumber) uint64 { return item.key.GetHash() }, func(a, b keyedNumber) int {
 		return cmp.Or(cmp.Compare(a.key.GetHash(), b.key.GetHash()), a.number-b.number)
 	})
-	page.Entries = make([]byte, 0, typicalEntrySize*len(selected))
+	page.Operations = make([]byte, 0, typicalEntrySize*len(selected))
 	var totals Totals
 	for index, item := range selected {
 		s.addTotalsOf(item.number, &totals)
 		if index == len(selected)-1 || selected[index+1].key != item.key {
-			page.Entries, totals = appendTotals(append(page.Entries, s.getName(item.number)...), &totals), Totals{}
+			entries := page.GetEntries(item.key.GetKind() == traffic.Edge)
+			*entries, totals = appendTotals(append(*entries, s.getName(item.number)...), &totals), Totals{}
 		}
 	}
 	if to < hashCount {
@@ -69,10 +72,26 @@ func (s *Store) ReadPage(from, rowEnd uint64) (page Page, isCurrent bool) {
 	return page, true
 }
 
-// VisitEntries decodes p.Entries. visit may keep the strings of an entry, which share one copy of the page.
+// GetEntries returns the address of p.Edges or p.Operations.
+func (p *Page) GetEntries(areEdges bool) *Entries {
+	if areEdges {
+		return &p.Edges
+	}
+	return &p.Operations
+}
+
+// VisitEntries decodes all entries of p.
 func (p *Page) VisitEntries(visit func(*Entry) error) error {
+	if err := p.Operations.VisitEach(visit); err != nil {
+		return err
+	}
+	return p.Edges.VisitEach(visit)
+}
+
+// VisitEach decodes e. visit may keep the strings of an entry, which share one copy of e.
+func (e Entries) VisitEach(visit func(*Entry) error) error {
 	var entry Entry
-	fields, text := traffic.Decoder{Data: p.Entries}, string(p.Entries)
+	fields, text := traffic.Decoder{Data: e}, string(e)
 	for len(fields.Data) > 0 {
 		series, size, err := traffic.ParseSeries(text[len(text)-len(fields.Data):])
 		entry.Series, fields.Data = series, fields.Data[size:]
