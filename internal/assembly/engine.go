@@ -271,7 +271,7 @@ func (e *engine) closeCohort(source *cohort, work *workspace) {
 		defer func() { *work = workspace{series: work.series} }()
 	}
 	traces := work.groupTraces(source, e.hashSeed)
-	work.beginCohortTraffic(source, epochStart)
+	work.beginCohortTraffic(&e.settings, source)
 	for index := range traces {
 		id, start := &traces[index].id, epochStart+model.Time(traces[index].startOffset)
 		work.loadTrace(source, &traces[index], start)

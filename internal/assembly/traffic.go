@@ -20,9 +20,11 @@ func getSeriesLimit(memoryBudget int64) int {
 	return int(min(max(memoryBudget/seriesMemoryDivisor/traffic.SeriesSize, minSeriesLimit), traffic.MaxSeriesLimit))
 }
 
-// beginCohortTraffic prepares countTrace for the traces of source, a cohort that opened at epochStart.
-func (w *workspace) beginCohortTraffic(source *cohort, epochStart model.Time) {
-	w.traffic.Begin(w.series, source.epoch, func(origin int32) traffic.Example {
+// beginCohortTraffic prepares countTrace for the traces of source.
+func (w *workspace) beginCohortTraffic(settings *model.Settings, source *cohort) {
+	epochStart := settings.GetEpochStart(source.epoch)
+	// The logs outlast this cohort's report by more than a window. The first example is most often a representative.
+	w.traffic.Begin(w.series, settings.GetEpoch(epochStart.Add(-settings.Window)), func(origin int32) traffic.Example {
 		grouped := w.groupedRuns[origin]
 		retained := source.parts[grouped.part].source
 		run := retained.getRun(grouped.runAddress)

@@ -76,8 +76,8 @@ type Collector struct {
 	recent [1 << recentSampleBits]openSample
 }
 
-// Begin must follow TakeSamples, or be the first call. locate returns the example for the origin of a span, which has
-// arrived in epoch or later. It is called up to the next TakeSamples.
+// Begin must follow TakeSamples, or be the first call. The logs must retain epoch until the spans are named. locate
+// returns the example for the origin of a span, and is called up to the next TakeSamples.
 func (c *Collector) Begin(table *Table, epoch model.Epoch, locate func(origin int32) Example) {
 	if table != c.table {
 		c.slots = nil

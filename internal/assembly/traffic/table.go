@@ -150,8 +150,7 @@ func (t *Table) addEntry(id ID, shard uint8) *slot {
 	return added
 }
 
-// updateExample gives the entry at index an example of epoch or a later one, which the logs retain as long as a sample
-// of epoch is unreported. It requires the exclusive lock.
+// updateExample gives the entry at index an example of epoch or a later one. It requires the exclusive lock.
 func (s *shardEntries) updateExample(index uint32, epoch model.Epoch, locate func() Example) {
 	target := &s.entries[index]
 	if target.exampleNumber == 0 {

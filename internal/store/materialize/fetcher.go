@@ -79,7 +79,7 @@ func (f *fetcher) runJobs(ctx context.Context) {
 			f.pending = nil
 			select {
 			case job := <-f.jobs:
-				f.addJobs(f.gatherJobs(ctx, job))
+				f.addJobs(gatherJobs(ctx, f.Service, f.jobs, job, len(job.items)))
 			case <-ctx.Done():
 				return
 			}
@@ -106,14 +106,15 @@ func (f *fetcher) isBehind() bool {
 	return f.config.Metadata.GetTime().Add(time.Duration(len(f.pending))*timePerTrace) > dueAt
 }
 
-// gatherJobs returns first and the jobs that the node's other shards submit soon after it.
-func (f *fetcher) gatherJobs(ctx context.Context, first *fetchJob) []*fetchJob {
-	timer := time.NewTimer(f.settings.ReportInterval / gatherDivisor)
+// gatherJobs returns first, which has traceCount traces, and the jobs that the node's other shards submit soon after
+// it.
+func gatherJobs[Job any](ctx context.Context, s *Service, submitted <-chan Job, first Job, traceCount int) []Job {
+	timer := time.NewTimer(s.settings.ReportInterval / gatherDivisor)
 	defer timer.Stop()
-	jobs := []*fetchJob{first}
-	for len(first.items) >= minSharedTraces && len(jobs) < int(f.ledShardCount.Load()) {
+	jobs := []Job{first}
+	for len(submitted) > 0 || traceCount >= minSharedTraces && len(jobs) < int(s.ledShardCount.Load()) {
 		select {
-		case job := <-f.jobs:
+		case job := <-submitted:
 			jobs = append(jobs, job)
 		case <-timer.C:
 			return jobs

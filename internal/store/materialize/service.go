@@ -124,8 +124,7 @@ type Service struct {
 	// chunkSlots bounds the chunks of large traces in memory.
 	chunkSlots    *semaphore.Weighted
 	ledShardCount atomic.Int32
-	// namingSlot bounds the examples of traffic counters that are expanded in memory.
-	namingSlot chan struct{}
+	namingJobs    chan namingJob
 	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
 	lateCursors []atomic.Int64
 	rejected    rejectedTraces
@@ -152,7 +151,7 @@ func New(config Config) *Service {
 			prometheus.ExponentialBuckets(1<<10, 4, 6)),
 	}
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
-	s.namingSlot = make(chan struct{}, 1)
+	s.namingJobs = make(chan namingJob, s.settings.ShardCount)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
 	s.searches = make(chan *containerSearch, s.settings.ShardCount)
 	s.linkFetcher, s.keptFetcher = newFetcher(s, true), newFetcher(s, true)
@@ -169,6 +168,7 @@ func (s *Service) Run(ctx context.Context) error {
 		goroutines.Go(func() { f.runJobs(ctx) })
 	}
 	goroutines.Go(func() { s.runSearches(ctx) })
+	goroutines.Go(func() { s.runNaming(ctx) })
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{
 			Service: s, shard: shard, shardID: model.Shard(id), logger: s.config.Logger.With("shard", id),

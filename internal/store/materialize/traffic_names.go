@@ -16,41 +16,89 @@ import (
 	"flowdedup/internal/stream"
 )
 
-// maxSpanNameSize is the number of bytes of a span name that a traffic series keeps.
-const maxSpanNameSize = 256
+const (
+	// spansPerExample estimates the spans that a trace has in one request.
+	spansPerExample = 4
+	// maxSpanNameSize is the number of bytes of a span name that a traffic series keeps.
+	maxSpanNameSize = 256
+)
+
+// namingJob asks runNaming to read the examples of one shard.
+type namingJob struct {
+	unnamed []counters.Unnamed
+	// result has room for the one error.
+	result chan error
+}
 
 // runTrafficNames names the shard's new traffic counters, until an error occurs. Their examples are mostly in new
 // flows, so it starts together with runClaims, and the holders read a request once for both.
 func (w *worker) runTrafficNames(ctx context.Context) error {
 	for {
-		if err := w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+		err := w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
 			return state.UnnamedFrom != 0 && state.UnnamedFrom < state.Progress.Reported
-		}); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 		list := w.shard.ListUnnamedTraffic()
-		if err := w.readExamples(ctx, w.groupExamples(list.Counters)); err != nil {
-			return err
+		job := namingJob{unnamed: list.Counters, result: make(chan error, 1)}
+		for jobs, isDone := w.namingJobs, false; !isDone; jobs = nil {
+			select {
+			case jobs <- job:
+			case err = <-job.result:
+				isDone = true
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		if err := w.shard.NameTraffic(ctx, list); err != nil {
+		if err == nil {
+			err = w.shard.NameTraffic(ctx, list)
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
+// runNaming reads the examples of the shards that this node leads together, because a fragment can have the spans of
+// many services.
+func (s *Service) runNaming(ctx context.Context) {
+	for {
+		var jobs []namingJob
+		select {
+		case job := <-s.namingJobs:
+			jobs = gatherJobs(ctx, s, s.namingJobs, job, len(job.unnamed))
+		case <-ctx.Done():
+			return
+		}
+		err := s.readExamples(ctx, s.groupExamples(jobs))
+		for _, job := range jobs {
+			job.result <- err
+		}
+	}
+}
+
 // groupExamples returns the counters of each retained example, the oldest first.
-func (w *worker) groupExamples(unnamed []counters.Unnamed) (groups [][]*counters.Unnamed) {
-	watermark, sorted := w.config.Metadata.GetState().GetBodyWatermark(), make([]*counters.Unnamed, 0, len(unnamed))
-	for index := range unnamed {
-		if position := unnamed[index].Example.Position; position.Stream != 0 && position.Epoch >= watermark {
-			sorted = append(sorted, &unnamed[index])
+func (s *Service) groupExamples(jobs []namingJob) (groups [][]*counters.Unnamed) {
+	var sorted []*counters.Unnamed
+	watermark := s.config.Metadata.GetState().GetBodyWatermark()
+	for _, job := range jobs {
+		for index := range job.unnamed {
+			if position := job.unnamed[index].Example.Position; position.Stream != 0 && position.Epoch >= watermark {
+				sorted = append(sorted, &job.unnamed[index])
+			}
 		}
 	}
 	slices.SortFunc(sorted, func(a, b *counters.Unnamed) int {
 		left, right := &a.Example, &b.Example
-		return cmp.Or(cmp.Compare(left.Position.Epoch, right.Position.Epoch),
-			cmp.Compare(left.Position.Stream, right.Position.Stream),
-			cmp.Compare(left.Position.Ordinal, right.Position.Ordinal), left.TraceID.Compare(right.TraceID))
+		if left.Position.Epoch != right.Position.Epoch {
+			return cmp.Compare(left.Position.Epoch, right.Position.Epoch)
+		}
+		if left.TraceID != right.TraceID {
+			return left.TraceID.Compare(right.TraceID)
+		}
+		return cmp.Or(cmp.Compare(left.Position.Stream, right.Position.Stream),
+			cmp.Compare(left.Position.Ordinal, right.Position.Ordinal))
 	})
 	for from, to := 0, 0; from < len(sorted); from = to {
 		for to < len(sorted) && sorted[to].Example == sorted[from].Example {
@@ -61,36 +109,29 @@ func (w *worker) groupExamples(unnamed []counters.Unnamed) (groups [][]*counters
 	return groups
 }
 
-// readExamples takes a result of groupExamples. It halves one whose fragments exceed the shard's share of the memory.
-func (w *worker) readExamples(ctx context.Context, groups [][]*counters.Unnamed) error {
+// readExamples takes a result of groupExamples. It halves one whose fragments are too large.
+func (s *Service) readExamples(ctx context.Context, groups [][]*counters.Unnamed) error {
 	locations := make([]stream.TraceLocation, len(groups))
 	for index, group := range groups {
 		example := &group[0].Example
 		locations[index] = stream.TraceLocation{ID: example.TraceID, Positions: []model.Position{example.Position}}
 	}
-	sizeLimit := int(w.config.MemoryBudget) / max(int(w.ledShardCount.Load()), 1)
-	traces, err := w.config.Streams.FetchCompactTraces(ctx, locations, sizeLimit)
+	traces, err := s.config.Streams.FetchCompactTraces(ctx, locations, s.getFetchSizeLimit(spansPerExample*len(groups)))
 	if errors.Is(err, stream.ErrTooLarge) && len(groups) > 1 {
-		if err := w.readExamples(ctx, groups[:len(groups)/2]); err != nil {
+		if err := s.readExamples(ctx, groups[:len(groups)/2]); err != nil {
 			return err
 		}
-		return w.readExamples(ctx, groups[len(groups)/2:])
+		return s.readExamples(ctx, groups[len(groups)/2:])
 	}
 	if err != nil {
 		return err
 	}
 	defer stream.ReleaseTraces(traces)
-	select {
-	case w.namingSlot <- struct{}{}:
-		defer func() { <-w.namingSlot }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	reader := nameReader{identity: w.config.Metadata.GetState().Identity, spans: map[soughtSpan][2]string{}}
+	reader := nameReader{identity: s.config.Metadata.GetState().Identity, spans: map[soughtSpan][2]string{}}
 	for index, trace := range traces {
-		w.config.Gate.YieldToRequests()
+		s.config.Gate.YieldToRequests()
 		if err := reader.setNames(groups[index], trace); err != nil {
-			w.logger.Warn("cannot read the names of logged spans", "error", err)
+			s.config.Logger.Warn("cannot read the names of logged spans", "error", err)
 		}
 	}
 	return nil
