@@ -55,7 +55,7 @@ type intervalOutput struct {
 	batches   []decisionBatch
 	late      map[summary.ServiceHash]*lateService
 	matches   []model.Match
-	traffic   []*traffic.Samples
+	traffic   []traffic.Samples
 	spanCount uint64
 	// memorySize estimates the bytes that the value references.
 	memorySize int
@@ -73,7 +73,7 @@ func (o *intervalOutput) addMatch(match model.Match) {
 
 // addTraffic takes the samples of collector.
 func (o *intervalOutput) addTraffic(collector *traffic.Collector) {
-	if samples := collector.TakeSamples(); samples != nil {
+	if samples := collector.TakeSamples(); samples.GetMemorySize() > 0 {
 		o.traffic, o.memorySize = append(o.traffic, samples), o.memorySize+samples.GetMemorySize()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,6 +16,7 @@ import (
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/platform/prefetch"
 )
 
 const (
@@ -174,11 +176,14 @@ func (r *reporter) buildReport(plan reportPlan) (*model.Report, map[summary.Serv
 			continue
 		}
 		r.config.Gate.YieldToRequests()
+		// Each batch was written seconds ago. These two loops let the cache misses of all overlap.
+		for _, batch := range output.batches {
+			decisions := batch.getDecisions(r.shard)
+			prefetch.LoadBytes(decisions, min(len(decisions)*int(unsafe.Sizeof(decision{})), slicePrefetchSize))
+		}
+		r.traffic.AddSamples(output.traffic)
 		for _, batch := range output.batches {
 			claims.addDecisions(batch.getDecisions(r.shard))
-		}
-		for _, samples := range output.traffic {
-			r.traffic.AddSamples(samples)
 		}
 		if int(p.id)%r.settings.ShardCount == int(r.shard) {
 			report.SpanCount += output.spanCount

@@ -46,7 +46,7 @@ type Samples struct {
 	shardStarts []int32
 }
 
-// GetMemorySize returns the bytes that s references, without the table.
+// GetMemorySize returns the bytes that s references, without the table. It is zero only for the zero value.
 func (s *Samples) GetMemorySize() int { return 8*len(s.samples) + 4*len(s.shardStarts) }
 
 // lookup is a span whose series has not been found yet.
@@ -123,15 +123,15 @@ func (c *Collector) startLookup(added *lookup) {
 }
 
 func (c *Collector) flushLookups() {
-	table, lookups, areKnown := c.table, c.lookups[:c.lookupCount], true
+	table, lookups, needsUpdate := c.table, c.lookups[:c.lookupCount], false
 	table.mutex.RLock()
 	for index := range lookups {
 		c.found[index] = *table.findSlot(lookups[index].hash)
-		areKnown = areKnown && c.found[index].isKnown
+		needsUpdate = needsUpdate || c.found[index].needsExample(c.epoch)
 	}
 	c.slots, c.lookupCount = table.slots, 0
 	table.mutex.RUnlock()
-	if !areKnown {
+	if needsUpdate {
 		c.addUnknownSeries(lookups)
 	}
 	c.addSamples(lookups)
@@ -142,14 +142,14 @@ func (c *Collector) addUnknownSeries(lookups []lookup) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for index := range lookups {
-		found := &c.found[index]
-		if !found.isKnown {
-			*found = *table.findOrAddSeries(lookups[index].id)
+		if !c.found[index].needsExample(c.epoch) {
+			continue
 		}
-		if !found.isKnown {
-			table.shards[found.shard].updateExample(found.index, c.epoch,
-				func() Example { return c.locate(lookups[index].origin) })
+		found := table.findOrAddSeries(lookups[index].id)
+		if found.needsExample(c.epoch) {
+			table.setExample(found, c.locate(lookups[index].origin))
 		}
+		c.found[index] = *found
 	}
 }
 
@@ -172,10 +172,10 @@ func (c *Collector) addSamples(lookups []lookup) {
 	c.samples = samples[:count]
 }
 
-// TakeSamples removes and returns the spans that have been added. It returns nil if there are none.
-func (c *Collector) TakeSamples() *Samples {
+// TakeSamples removes and returns the spans that have been added. It returns the zero value if there are none.
+func (c *Collector) TakeSamples() Samples {
 	if c.lookupCount == 0 {
-		return nil
+		return Samples{}
 	}
 	c.flushLookups()
 	for index, open := range &c.recent {
@@ -196,7 +196,7 @@ func (c *Collector) TakeSamples() *Samples {
 		sorted[*end] = sample{fields: open.key<<countBits | open.count, seconds: open.seconds}
 		*end++
 	}
-	taken := &Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1]}
+	taken := Samples{table: c.table, samples: sorted, shardStarts: starts[:len(starts)-1]}
 	c.samples = c.samples[:0]
 	return taken
 }

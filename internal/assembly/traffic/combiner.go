@@ -104,11 +104,14 @@ func (c *Combiner) SetNumbers(reply *model.TrafficNumbers) error {
 	return nil
 }
 
-// AddSamples adds the shard's part of source.
-func (c *Combiner) AddSamples(source *Samples) {
-	if batch := source.samples[source.shardStarts[c.Shard]:source.shardStarts[c.Shard+1]]; len(batch) > 0 {
-		table := c.getTable(source.table)
-		table.batches = append(table.batches, batch)
+// AddSamples adds the shard's part of sources.
+func (c *Combiner) AddSamples(sources []Samples) {
+	for index := range sources {
+		source := &sources[index]
+		if batch := source.samples[source.shardStarts[c.Shard]:source.shardStarts[c.Shard+1]]; len(batch) > 0 {
+			table := c.getTable(source.table)
+			table.batches = append(table.batches, batch)
+		}
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 // entry is a series of a Table.
 type entry struct {
 	ID
-	// isKnown repeats slot.isKnown.
+	// isKnown is true if its slot has the state knownToShard.
 	isKnown bool
 	// exampleNumber is one more than the index in shardEntries.examples, or zero.
 	exampleNumber int32
@@ -51,8 +51,23 @@ type slot struct {
 	hash  uint64
 	index uint32
 	shard uint8
-	// isKnown is true if the shard has the series, so that it needs no example.
-	isKnown bool
+	// exampleEpoch has the lowest bits of the example's epoch, if state is withExample.
+	state        seriesState
+	exampleEpoch uint16
+}
+
+// seriesState tells whether the shard has a series, which then needs no example.
+type seriesState uint8
+
+const (
+	withoutExample seriesState = iota
+	withExample
+	knownToShard
+)
+
+// needsExample is true for an empty slot, and unless the series is known or has an example of about epoch or later.
+func (s *slot) needsExample(epoch model.Epoch) bool {
+	return s.state != knownToShard && (s.state == withoutExample || int16(s.exampleEpoch-uint16(epoch)) < 0)
 }
 
 // Table indexes series. It only grows, and is safe for concurrent use.
@@ -116,8 +131,8 @@ func (t *Table) findOrAddSeries(id ID) *slot {
 		return found
 	}
 	shard, ownLimit := uint8(uint64(id.Service)%uint64(len(t.shards))), t.seriesLimit-t.seriesLimit/4
-	switch count := t.serviceCounts[id.Service]; {
-	case id.Subject != OverflowSubject && (t.seriesCount >= ownLimit || count >= MaxServiceIDs):
+	switch {
+	case id.Subject != OverflowSubject && (t.seriesCount >= ownLimit || t.serviceCounts[id.Service] >= MaxServiceIDs):
 		id.Subject = OverflowSubject
 		return t.findOrAddSeries(id)
 	case t.seriesCount >= t.seriesLimit:
@@ -127,7 +142,8 @@ func (t *Table) findOrAddSeries(id ID) *slot {
 			return found
 		}
 	default:
-		t.serviceCounts[id.Service] = count + 1
+		count := t.serviceCounts[id.Service] + 1
+		t.serviceCounts[id.Service] = count
 		t.isNearlyFull = t.isNearlyFull || 4*t.seriesCount >= 3*ownLimit || 4*count >= 3*MaxServiceIDs
 	}
 	return t.addEntry(id, shard)
@@ -150,15 +166,16 @@ func (t *Table) addEntry(id ID, shard uint8) *slot {
 	return added
 }
 
-// updateExample gives the entry at index an example of epoch or a later one. It requires the exclusive lock.
-func (s *shardEntries) updateExample(index uint32, epoch model.Epoch, locate func() Example) {
-	target := &s.entries[index]
+// setExample requires the exclusive lock.
+func (t *Table) setExample(found *slot, example Example) {
+	owner := &t.shards[found.shard]
+	target := &owner.entries[found.index]
 	if target.exampleNumber == 0 {
-		s.examples = append(s.examples, indexedExample{locate(), index})
-		target.exampleNumber = int32(len(s.examples))
-	} else if example := &s.examples[target.exampleNumber-1].Example; example.Position.Epoch < epoch {
-		*example = locate()
+		owner.examples = append(owner.examples, indexedExample{index: found.index})
+		target.exampleNumber = int32(len(owner.examples))
 	}
+	owner.examples[target.exampleNumber-1].Example = example
+	found.state, found.exampleEpoch = withExample, uint16(example.Position.Epoch)
 }
 
 // setKnown records that shard has the series at each of indexes whose element of numbers is not zero, and no other.
@@ -169,7 +186,11 @@ func (t *Table) setKnown(shard model.Shard, indexes, numbers []uint32) {
 	for _, index := range indexes {
 		if changed := &target.entries[index]; changed.isKnown != (numbers[index] != 0) {
 			changed.isKnown, changed.exampleNumber = !changed.isKnown, 0
-			t.findSlot(changed.GetHash()).isKnown = changed.isKnown
+			found := t.findSlot(changed.GetHash())
+			found.state = withoutExample
+			if changed.isKnown {
+				found.state = knownToShard
+			}
 		}
 	}
 	target.examples = slices.Clone(slices.DeleteFunc(target.examples,

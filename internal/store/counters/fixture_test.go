@@ -191,7 +191,7 @@ func (n *testNode) addEdge(client, server int32) {
 
 // sendReports reports the added spans to each shard, and repeats a stale report.
 func (n *testNode) sendReports(areRepliesLost bool) {
-	samples := n.collector.TakeSamples()
+	samples := []traffic.Samples{n.collector.TakeSamples()}
 	n.readCount, n.declarationCount = 0, 0
 	for shard, replicas := range n.shards {
 		for combiner, isStale := &n.combiners[shard], true; isStale; {
