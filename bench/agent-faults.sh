@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Loads nine nodes with 0.2 cores each through 300 agents. It needs 32 cores.
-# Usage: agent-faults.sh DIRECTORY capacity | faults CAPACITY | overload CAPACITY
+# Usage: agent-faults.sh DIRECTORY capacity | faults CAPACITY | rollout CAPACITY | overload CAPACITY
 # DIRECTORY has the binaries flowdedup, failover and sdk.
 #   capacity  prints the spans/s of a closed loop, after its first 40 s.
 #   faults    applies four faults side by side, at 70% of CAPACITY. Each run has four further agents as processes, each
 #             behind a default SDK at 1,000 spans/s.
+#   rollout   is the same with two rolling restarts that wait for the status after each node, on cores 16 to 31.
 #   overload  offers three times CAPACITY.
 set -uo pipefail
 binaries=$1 mode=$2 capacity=${3:-} logs=$(mktemp -d)
@@ -64,6 +65,14 @@ faults)
   run_fault 2 slowed --fault slow &
   run_fault 3 restarted --fault restart --targets 0,1,2,3,4,5,6,7,8 --restart-pause 0s &
   wait
+  ;;
+rollout)
+  for index in 2 3; do
+    run_fault $index "rolled out" --fault restart --targets 0,1,2,3,4,5,6,7,8 --restart-pause 0s --wait-for-status \
+      --duration 90s &
+  done
+  wait
+  echo "the last restarts began after" $(grep -h -B3 '^restart node-8' "$logs"/[23] | awk '$3 == "spans," { print $1 }')
   ;;
 overload)
   run_cluster 0 3-31 --rate $((3 * capacity)) --duration 50s --retry-timeout 1ms --max-queued-spans 60000000 --no-verify

@@ -43,14 +43,15 @@ type options struct {
 
 	Bucket time.Duration `default:"30s" help:"The cluster's bucket length."`
 
-	Fault        string        `default:"none" enum:"none,kill,pause,slow,restart,command" help:"The fault: ${enum}."`
-	Targets      []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
-	FaultStart   time.Duration `default:"20s" help:"Time of the fault."`
-	RestartPause time.Duration `default:"10s" help:"Time between a node's readiness and the next restart."`
-	Slowdown     float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
-	Command      string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
-	OtherClients bool          `help:"Other programs also send to the cluster."`
-	Verify       bool          `default:"true" negatable:"" help:"Check the promises after the load."`
+	Fault         string        `default:"none" enum:"none,kill,pause,slow,restart,command" help:"The fault: ${enum}."`
+	Targets       []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
+	FaultStart    time.Duration `default:"20s" help:"Time of the fault."`
+	RestartPause  time.Duration `default:"10s" help:"Time between a node's readiness and the next restart."`
+	WaitForStatus bool          `help:"After a restart, also run status --wait, as a rolling upgrade does."`
+	Slowdown      float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
+	Command       string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
+	OtherClients  bool          `help:"Other programs also send to the cluster."`
+	Verify        bool          `default:"true" negatable:"" help:"Check the promises after the load."`
 }
 
 func main() {
@@ -186,5 +187,8 @@ func (o *options) restartNode(ctx context.Context, cluster *localcluster.Cluster
 	cluster.Processes[index] = process
 	err = process.WaitUntil(ctx, func() bool { return node.IsReady(ctx) })
 	limiter.setLimit(index, process.Pid, o.CPULimit)
+	if err == nil && o.WaitForStatus {
+		err = exec.CommandContext(ctx, o.Binary, "status", "--wait", "--api", node.API).Run()
+	}
 	return cmp.Or(err, loadgen.SleepContext(ctx, o.RestartPause))
 }
