@@ -35,6 +35,51 @@ second was 55 to 300 ms, because the limit stops a node for a whole burst of wor
 In the fast restart the last nodes had 100 agents each, while the restarted ones were still empty. At 1.3 to 4 times the throughput, with 0.06 cores, second copies
 were 0.1%. There were 1.8 attempts for each export, since refusals are retried. At about 20 times, refusing took about a quarter of the nodes' time, and their throughput collapsed.
 
+## Rolling restarts
+
+A stopped node's agents stayed with their standbys for 30 s, and a restarted node gained agents with a time constant of 10 s. So nine restarts in 13 s left the last nodes with
+three times their share.
+
+| Option | Outcome |
+|---|---|
+| A shorter time constant | Not built. It must be several times the age of the loads, or the nodes overshoot. |
+| Sending displaced agents to the emptiest node | Not built. That node has just started, and the stopping node's view of it is a second old. |
+| **Each agent returns to its own node** | Chosen. It needs no information, and keeps the division that was right before. Polls at an eighth of the downtime so far are about 50 in 2 minutes. |
+
+`bench/agent-faults.sh` on a quiet 32-vCPU machine, with nine nodes of 0.2 cores and 300 agents. A closed loop gave 1,785,000 spans/s. Each cell has the slowest export of each run, in
+seconds, and none failed unless it says so. Every run that completed was verified, without a violation.
+
+| Fault | 531,000 spans/s (30%) | 1,250,000 spans/s (70%; 74 to 89% of the CPU time) |
+|---|---|---|
+| Killed | 0.30, 0.28 | **1.00, 1.11, 1.27** |
+| Paused | 0.38, 0.39 | **1.04, 1.03, 1.25** |
+| Slowed tenfold | 0.37, 0.43 | **1.49**, 0.70, 0.71 |
+| Nine restarts, each right after `/readyz` | 0.44, 0.39 | **2.9; 7.6 with 20 failures; 18 with 4,134** |
+| Sixteen default SDKs at 1,000 spans/s | None dropped | None dropped, except in the last two restarts |
+
+At 70%, eight nodes have 83 to 100% of their CPU time in use before any takeover or catching up, and restarts without a pause keep one node missing throughout. The agents cannot
+hide that overload. The limiter also stops a node for 0.4 s after any burst of 0.1 CPU-seconds.
+
+A third run at 531,000 spans/s collapsed under all four faults, with exports of 11 to 23 s, and its restarts did not finish. It was the first full load on a new virtual machine, whose saturated throughput was half of
+that in the later runs. I suspect the host's page faults, and touched the memory before the later runs. The first calibration was also too low, because 100 concurrent requests limited it.
+An earlier version of the limiter could leave a restarted node without a limit.
+
+## A cluster that refuses
+
+On 48 machines, 40,000 agents sent five to six times their load to a cluster that refused everything, and 30% of the nodes' CPU time went to their handshakes. Each request had its own
+retries, and a slot whose node refused dialed another about once a second.
+
+| Change | In the 100 s of `TestClusterThatRefuses...` |
+|---|---|
+| One backoff for all requests, up to 4 s | About 40 attempts, whether the agent has 200 requests or 5,000 |
+| One backoff for the dials that reach refusing nodes, and no refusing node in a topology | 2 dials. On processes, 3 for each agent in the first 4 s, while the nodes' reports were old. |
+| No node in a topology during a refusal of the whole cluster, and no dial after such a topology | No dial. This step was not run on processes. |
+
+With 306 agents and nine processes, attempts fell to half of the offered requests, and dials to none after 6 s. At three times the capacity, two runs had 0.95 and 1.01 attempts for each export
+instead of 1.8, and under 0.1% repeats. The nodes acknowledged 100 and 119% of the closed loop's rate.
+
+TLS sessions do not resume. The server issues no tickets, so that a right ends with its certificate, and a ticket would help only with the same node.
+
 ## Connecting
 
 | Fleet, with TLS and one endpoint | Before | After |

@@ -71,3 +71,13 @@ the rest of the gap is elsewhere. These costs are new, and none is measured alon
   had high steal time, and the cause was not isolated. Two later runs did not hang and had no violation. In one, on overloaded cores, 1,000 agents took about 35 s to connect.
 - 16,000 random edits of frames missed the removal of two checks, and random texts missed a filter that was off by one. Crafted cases now cover them.
 - 56 bytes for a captured span miss the target of 45. In the prototype, zstd over the frame gave 48.
+
+## Endless templates
+
+A connection beyond its quota of definitions needs an error, but an honest agent reaches that quota too, if an SDK puts IDs into attribute keys.
+
+| Option | Outcome |
+|---|---|
+| Reject the frame for good | Loses spans that a node accepts as OTLP. |
+| Reject it, and let the agent send OTLP | Loses nothing, but costs a round trip and about three times the bytes, and the node scans the request either way. |
+| **Save the spans, refuse the definitions, and say so in a header** | Chosen. The agent logs the message once for each connection. |

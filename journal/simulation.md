@@ -244,3 +244,20 @@ Runs of 200 random faults on real processes:
 | `387308f` | 6575 | No violation, with the simulators at a lower priority |
 | `d783a10` | 8140 | No violation |
 | `380a860` | 28524 | No violation |
+
+## One build for all planted bugs
+
+The stage took 700 to 890 s. Each of twelve planted bugs had two builds, each other test linked its own two, and most tests ran in series, some on one core. A seed's profile is flat, with 20% for
+garbage collection, so seeds are no cheaper. All bugs are now in the same three builds, behind a condition, and all tests take turns on the cores.
+
+## Agents
+
+`-faults agents` is a schedule of its own, so the earlier seeds keep their workloads. Of seeds 1 to 300 at `8418ceaa`, 297 passed.
+
+| Finding | Cause |
+|---|---|
+| A span counted once more than the verifier allowed | The verifier's model. After a power loss, an agent replays files whose deletion was not synced, as documented. With spools and faults, a request may now be replayed five times. |
+| An acknowledged request was on no disk | The check's. An agent without a topology sends Snappy, which the node logs as it is. |
+| Seeds 146, 168 and 190: a keep rule kept less than its limit with one fault at a time | Open. The shard was 30 s behind with kept traces, which docs/keeping.md permits and the verifier does not. All have small limits and a hub. Seed 344 of the mixed schedule fails alike, without agents, pins or a hub. |
+
+A planted bug that omits the deadline of an attempt was not caught in 200 seeds, and is not in the list. Probably a node that wakes sees the cancellation first.

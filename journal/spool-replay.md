@@ -26,3 +26,6 @@ These runs are in virtual time, with a stop of 3 minutes and spans that wait up 
 
 That host had to replay 55 files a second. Eight at a time gave about 30, so it fell behind the schedule. The replay's 16 MiB now bound it in practice:
 at 250 ms, it keeps up with a service that sent 1,000 small requests a second on one host.
+
+On processes, [`spool-replay.py`](experiments/spool-replay.py) killed three nodes for 3 minutes under 200 agents, whose hosts sent batches every 5 s. Their spools had 1 kB to 3.2 MB, with a
+median of 26 kB. 87,971 of the outage's 90,000 traces arrived whole (97.7%), and no export failed. That is one run, on a busy machine.
