@@ -35,6 +35,7 @@ const (
 	readMemoryDivisor     = 8
 	fetchMemoryDivisor    = 16
 	templateMemoryDivisor = 16
+	summaryMemoryDivisor  = 16
 	storeMemoryDivisor    = 24
 	shapeMemoryDivisor    = 16
 	filterMemoryDivisor   = 32
@@ -135,7 +136,7 @@ func (p *pipeline) startStreams() error {
 		Transport: n.transport, ReadBatcher: p.batcher,
 		CheckCopySpace: p.disk.checkCopySpace, ReleaseLog: catalog.ReleaseLog,
 		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
-		Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		SummaryBudget: n.MemoryBudget / summaryMemoryDivisor, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}

@@ -23,8 +23,8 @@ const (
 	// Requests are refused while the queue exceeds maxQueueSize. From fullQueueSize on, admission refuses them earlier.
 	maxQueueSize  = 192 << 20
 	fullQueueSize = 128 << 20
-	// maxEpochSummarySize bounds the memory of an index that is being built.
-	maxEpochSummarySize = 256 << 20
+	// These bound Config.SummaryBudget. An epoch's runs must fit in a peer message.
+	minSummaryBudget, maxSummaryBudget = 256 << 20, 896 << 20
 	// appendTimeout is below the default timeout of OTLP exporters, which is 10 s.
 	appendTimeout = 8 * time.Second
 )
@@ -67,6 +67,7 @@ type commitGroup struct {
 
 // appendQueue assigns arrival times and collects requests into groups, in arrival order.
 type appendQueue struct {
+	summaryBudget int
 	// nonEmpty is signalled while the queue has a group, and hasFullGroup while it has several.
 	nonEmpty, hasFullGroup chan struct{}
 	size                   atomic.Int64
@@ -84,8 +85,11 @@ type appendQueue struct {
 	epochSummarySize int
 }
 
-func newAppendQueue() *appendQueue {
-	return &appendQueue{nonEmpty: make(chan struct{}, 1), hasFullGroup: make(chan struct{}, 1)}
+func newAppendQueue(summaryBudget int64) *appendQueue {
+	return &appendQueue{
+		summaryBudget: int(state.Clamp(summaryBudget, minSummaryBudget, maxSummaryBudget)),
+		nonEmpty:      make(chan struct{}, 1), hasFullGroup: make(chan struct{}, 1),
+	}
 }
 
 // Commit is the outcome of a block. The requests of one block have equal Commits, so one goroutine can wait for all.
@@ -203,7 +207,7 @@ func (q *appendQueue) reserveRecord(
 
 func (q *appendQueue) isFull() bool {
 	return q.getSize() > maxQueueSize ||
-		q.epochRecords > summary.MaxOrdinal || q.epochSummarySize > maxEpochSummarySize
+		q.epochRecords > summary.MaxOrdinal || q.epochSummarySize > q.summaryBudget
 }
 
 // getOpenGroup returns the last group if size more bytes fit in it, otherwise a new one.

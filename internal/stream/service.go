@@ -50,6 +50,8 @@ type Config struct {
 	// TemplateBudget is the memory, in bytes, that the dictionary and the cache of definitions share equally. Zero leaves
 	// each at its own maximum.
 	TemplateBudget int64
+	// SummaryBudget is the size of one epoch's summaries above which its further requests are refused.
+	SummaryBudget int64
 	// CheckCopySpace, if set, returns an error unless other nodes' records may increase Status.StoredBytes to
 	// storedBytes. isUrgent is true for a new block, and for a file whose read has failed. It must not block.
 	CheckCopySpace func(storedBytes int64, isUrgent bool) error
@@ -125,7 +127,8 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open stream directory %s: %w", config.Directory, err)
 	}
-	s := &Service{config: config, store: store, queue: newAppendQueue(), extractions: newExtractionQueue()}
+	s := &Service{config: config, store: store, queue: newAppendQueue(config.SummaryBudget)}
+	s.extractions = newExtractionQueue()
 	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
 	store.SetDefinitionBudget(config.TemplateBudget / 2)
 	s.committerWakeup = notify.NewSignal()
