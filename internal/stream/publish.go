@@ -163,9 +163,10 @@ func (s *Service) evictIndexes() {
 		s.cachedIndexes, s.cachedSize = s.cachedIndexes[1:], s.cachedSize-s.cachedIndexes[0].size
 	}
 	for position := range s.cachedIndexes {
-		if cached := &s.cachedIndexes[position]; !cached.isTrimmed && time.Now().After(cached.expiresAt) {
+		if cached := &s.cachedIndexes[position]; !cached.isTrimmed {
 			freedSize := int64(s.store.TrimIndex(cached.Key))
-			cached.isTrimmed, cached.size, s.cachedSize = true, cached.size-freedSize, s.cachedSize-freedSize
+			cached.isTrimmed = freedSize > 0 || time.Now().After(cached.expiresAt)
+			cached.size, s.cachedSize = cached.size-freedSize, s.cachedSize-freedSize
 		}
 	}
 }

@@ -13,14 +13,14 @@ import (
 const (
 	minClass = 9  // 512 B
 	maxClass = 26 // 64 MiB
-	// maxFreeSize bounds the total size of the free buffers, whatever SetLimit allows.
-	maxFreeSize = 256 << 20
+	// defaultLimit applies until SetLimit.
+	defaultLimit = 256 << 20
 )
 
 // freeLists[class][step] holds buffers of getFittedSize(class, step) bytes. Only GetFitted uses steps above zero.
 var freeLists [maxClass + 1][stepCount]freeList
 
-// freeSize is the total size of the buffers in freeLists. A limit of zero stands for maxFreeSize.
+// freeSize is the total size of the buffers in freeLists. A limit of zero stands for defaultLimit.
 var freeSize, limit atomic.Int64
 
 // freeList holds buffers of one size.
@@ -31,7 +31,7 @@ type freeList struct {
 }
 
 // SetLimit bounds the total size of the free buffers, in bytes.
-func SetLimit(size int64) { limit.Store(min(size, maxFreeSize)) }
+func SetLimit(size int64) { limit.Store(size) }
 
 // Get returns a slice of the given length with arbitrary content.
 func Get(length int) []byte {
@@ -76,7 +76,7 @@ func Put(buffer []byte) {
 func recycleBuffer(list *freeList, buffer []byte) {
 	list.pushBuffer(buffer)
 	// Dropping buffer itself would let the remains of one burst exclude the other classes until the next trim.
-	for freeSize.Load() > cmp.Or(limit.Load(), maxFreeSize) {
+	for freeSize.Load() > cmp.Or(limit.Load(), defaultLimit) {
 		findLargestList().popBuffer()
 	}
 }
