@@ -17,6 +17,8 @@ type Caller struct {
 // which nobody waits for.
 var identifyMethod = Method[Caller, Empty]{Name: "transport.Identify"}
 
+var identifyMethodID = identifyMethod.getID()
+
 type callerKey struct{}
 
 type callerCheck struct {
@@ -49,7 +51,7 @@ func (t *Transport) checkCaller(ctx context.Context, methodID uint32) error {
 	if check := t.callerCheck.Load(); caller == nil || check == nil || !check.isRemoved(*caller) {
 		return nil
 	}
-	if _, isAllowed := t.removedCallerMethods.Load(methodID); isAllowed {
+	if t.findHandler(methodID).allowsRemovedCaller {
 		return nil
 	}
 	return fmt.Errorf("the caller %q was removed from the cluster", caller.Node)

@@ -26,6 +26,7 @@ const (
 	// bulkChunkSize is the most that a connection of BulkLane transfers without yielding to commits.
 	bulkChunkSize = 512 << 10
 
+	responseWriteTimeout = time.Minute
 	// maxMessageSize bounds an encoded message together with its attachment.
 	maxMessageSize = 1 << 30
 )
@@ -95,6 +96,12 @@ type frameConn struct {
 	fail   context.CancelCauseFunc
 	// writeLock is a mutex that a writer can stop waiting for.
 	writeLock chan struct{}
+	// The holder of writeLock owns these fields. interruptWrite ends its write, and then sends to interruptions.
+	header         [frameHeaderSize]byte
+	inlineBuffers  [3][]byte
+	writeDeadline  time.Time
+	interruptWrite func()
+	interruptions  chan struct{}
 	// receivedBytes distinguishes a slow peer from an unreachable one.
 	receivedBytes atomic.Int64
 	// gate is nil except on BulkLane.
@@ -104,7 +111,11 @@ type frameConn struct {
 // newFrameConn closes conn when lifetime ends. fail must end lifetime.
 func newFrameConn(lifetime context.Context, fail context.CancelCauseFunc, conn net.Conn) *frameConn {
 	context.AfterFunc(lifetime, func() { _ = conn.Close() })
-	c := &frameConn{conn: conn, fail: fail, writeLock: make(chan struct{}, 1)}
+	c := &frameConn{conn: conn, fail: fail, writeLock: make(chan struct{}, 1), interruptions: make(chan struct{})}
+	c.interruptWrite = func() {
+		_ = conn.SetWriteDeadline(time.Unix(1, 0))
+		c.interruptions <- struct{}{}
+	}
 	c.reader = bufio.NewReaderSize(c, readBufferSize)
 	return c
 }
@@ -165,19 +176,9 @@ func (c *frameConn) readBytes(size int) ([]byte, error) {
 // writeFrame does not reference outgoing after it returns. It closes the connection if the write
 // fails or ctx interrupts it, because the peer cannot resynchronize after a partial frame.
 func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
-	attachmentSize := outgoing.getAttachmentSize()
-	if err := checkMessageSize(len(outgoing.body) + attachmentSize); err != nil {
+	if err := checkMessageSize(len(outgoing.body) + outgoing.getAttachmentSize()); err != nil {
 		return err
 	}
-	header := append(make([]byte, 0, frameHeaderSize), outgoing.version, outgoing.status)
-	header = binary.LittleEndian.AppendUint32(header, outgoing.method)
-	header = binary.LittleEndian.AppendUint64(header, outgoing.callID)
-	header = binary.LittleEndian.AppendUint64(header, outgoing.clusterID)
-	header = binary.LittleEndian.AppendUint32(header, uint32(outgoing.timeout.Milliseconds()))
-	header = binary.LittleEndian.AppendUint32(header, uint32(len(outgoing.body)))
-	header = binary.LittleEndian.AppendUint32(header, uint32(attachmentSize))
-	buffers := append(net.Buffers{header, outgoing.body}, outgoing.attachment.Parts...)
-
 	select {
 	case c.writeLock <- struct{}{}:
 		defer func() { <-c.writeLock }()
@@ -186,16 +187,37 @@ func (c *frameConn) writeFrame(ctx context.Context, outgoing *frame) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	interrupted := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		_ = c.conn.SetWriteDeadline(time.Unix(1, 0))
-		close(interrupted)
-	})
-	err := c.writeInChunks(buffers)
+	stop := context.AfterFunc(ctx, c.interruptWrite)
+	err := c.writeLocked(outgoing)
 	if !stop() {
-		<-interrupted
+		<-c.interruptions
 		_ = c.conn.SetWriteDeadline(time.Time{})
 	}
+	return err
+}
+
+// writeResponse is writeFrame for the accepting side. No caller waits for it, so only responseWriteTimeout and the end
+// of the connection interrupt it.
+func (c *frameConn) writeResponse(outgoing *frame) error {
+	c.writeLock <- struct{}{}
+	defer func() { <-c.writeLock }()
+	if now := time.Now(); c.writeDeadline.Sub(now) < responseWriteTimeout {
+		c.writeDeadline = now.Add(responseWriteTimeout + time.Second) // So the timer changes at most once a second.
+		_ = c.conn.SetWriteDeadline(c.writeDeadline)
+	}
+	return c.writeLocked(outgoing)
+}
+
+func (c *frameConn) writeLocked(outgoing *frame) error {
+	header := append(c.header[:0], outgoing.version, outgoing.status)
+	header = binary.LittleEndian.AppendUint32(header, outgoing.method)
+	header = binary.LittleEndian.AppendUint64(header, outgoing.callID)
+	header = binary.LittleEndian.AppendUint64(header, outgoing.clusterID)
+	header = binary.LittleEndian.AppendUint32(header, uint32(outgoing.timeout.Milliseconds()))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(outgoing.body)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(outgoing.getAttachmentSize()))
+	defer clear(c.inlineBuffers[:])
+	err := c.writeInChunks(append(append(c.inlineBuffers[:0], header, outgoing.body), outgoing.attachment.Parts...))
 	if err != nil {
 		c.fail(err)
 	}

@@ -3,8 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"flowdedup/internal/platform/bufferpool"
 )
@@ -63,19 +62,22 @@ func (t *Transport) callLocally(ctx context.Context, request *frame) (*frame, er
 
 // serveLocalCalls returns after Close, once its handlers have returned.
 func (t *Transport) serveLocalCalls() {
-	var calls errgroup.Group
-	calls.SetLimit(maxCallsPerConnection)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	slots := make(chan struct{}, maxCallsPerConnection)
 	for {
 		select {
 		case call := <-t.localCalls:
-			calls.Go(func() error {
+			slots <- struct{}{}
+			calls.Add(1)
+			t.startTask(func() {
+				defer calls.Done()
 				response := t.answerRequest(context.WithValue(call.handlerContext, localCallKey{}, true), call.request)
 				response.attachment = Attachment{Data: joinParts(response.attachment.Parts)}
 				call.responses <- response
-				return nil
+				<-slots
 			})
 		case <-t.lifetime.Done():
-			_ = calls.Wait()
 			return
 		}
 	}

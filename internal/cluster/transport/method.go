@@ -86,16 +86,11 @@ func (m Method[Request, Response]) CallWithTimeout(
 // no order. Only the text of a handler's error reaches the caller: outcomes that the caller must
 // distinguish belong in Response.
 func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Context, *Request) (*Response, error)) {
-	if m.Lane == BulkLane {
-		t.bulkMethods.Store(m.getID(), nil)
+	added := handler{
+		isBulk: m.Lane == BulkLane, isCancellable: m.IsCancellable,
+		allowsRemovedCaller: m.IsDiscovery || m.AllowsRemovedCaller,
 	}
-	if m.IsCancellable {
-		t.cancellableMethods.Store(m.getID(), nil)
-	}
-	if m.IsDiscovery || m.AllowsRemovedCaller {
-		t.removedCallerMethods.Store(m.getID(), nil)
-	}
-	t.registerHandler(m.Name, m.getID(), func(ctx context.Context, incoming *frame) (*frame, error) {
+	added.run = func(ctx context.Context, incoming *frame) (*frame, error) {
 		if t.isDiscoveryOnly.Load() && !m.IsDiscovery {
 			return nil, errDiscoveryOnly
 		}
@@ -108,7 +103,8 @@ func (m Method[Request, Response]) Handle(t *Transport, handle func(context.Cont
 			return nil, err
 		}
 		return encodeMessage(response), nil
-	})
+	}
+	t.registerHandler(m.Name, m.getID(), added)
 }
 
 func (m Method[Request, Response]) getID() uint32 { return uint32(xxh3.HashString(m.Name)) }

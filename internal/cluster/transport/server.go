@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
-	"time"
 
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/callstack"
@@ -18,18 +18,29 @@ import (
 const (
 	// maxCallsPerConnection bounds the running handlers. Further requests wait in the socket.
 	maxCallsPerConnection = 1024
-	responseWriteTimeout  = time.Minute
+	maxIdleWorkers        = 4
 	// maxUnusedConnections bounds the connections that have not delivered a request yet.
 	maxUnusedConnections = 4096
 )
 
-type handler func(ctx context.Context, request *frame) (*frame, error)
+// handler is a registered Method. The zero value stands for an unknown one.
+type handler struct {
+	run                                        func(ctx context.Context, request *frame) (*frame, error)
+	isBulk, isCancellable, allowsRemovedCaller bool
+}
 
-func (t *Transport) registerHandler(name string, id uint32, handle handler) {
-	if _, isDuplicate := t.handlers.LoadOrStore(id, handle); isDuplicate {
+func (t *Transport) registerHandler(name string, id uint32, added handler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.findHandler(id).run != nil {
 		panic(fmt.Sprintf("ID of method %q is already registered", name))
 	}
+	handlers := maps.Clone(*t.handlers.Load())
+	handlers[id] = added
+	t.handlers.Store(&handlers)
 }
+
+func (t *Transport) findHandler(id uint32) handler { return (*t.handlers.Load())[id] }
 
 // Serve accepts calls on listener until Close, then closes listener and waits for the running
 // handlers. Handlers may be registered while it runs.
@@ -69,14 +80,15 @@ func (t *Transport) serveConnection(accepted net.Conn, afterRead func()) {
 			}
 			return
 		}
-		if _, isBulk := t.bulkMethods.Load(request.method); isBulk {
+		method := t.findHandler(request.method)
+		if method.isBulk {
 			conn.gate.Store(t.gate)
 		}
 		if request.method == cancelMethodID {
 			cancellable.cancelCall(request.callID)
 			continue
 		}
-		if request.method == identifyMethod.getID() {
+		if request.method == identifyMethodID {
 			if callerContext, err = attachCaller(ctx, request); err != nil {
 				return
 			}
@@ -84,18 +96,50 @@ func (t *Transport) serveConnection(accepted net.Conn, afterRead func()) {
 		}
 		slots <- struct{}{}
 		handlerContext := callerContext
-		_, isCancellable := t.cancellableMethods.Load(request.method)
-		if isCancellable {
+		if method.isCancellable {
 			handlerContext = cancellable.addCall(callerContext, request.callID)
 		}
-		calls.Go(func() {
-			callstack.Grow()
-			t.sendResponse(ctx, conn, request, t.answerRequest(handlerContext, request))
-			if isCancellable {
+		calls.Add(1)
+		t.startTask(func() {
+			defer calls.Done()
+			t.sendResponse(conn, request, t.answerRequest(handlerContext, request))
+			if method.isCancellable {
 				cancellable.cancelCall(request.callID)
 			}
 			<-slots
 		})
+	}
+}
+
+// startTask runs task on a goroutine that has run an earlier one, if any is idle. Growing the stack of a new one costs
+// as much as the rest of a small call's dispatch.
+func (t *Transport) startTask(task func()) {
+	select {
+	case t.idleWorkers <- task:
+	default:
+		go t.runWorker(task)
+	}
+}
+
+func (t *Transport) runWorker(task func()) {
+	callstack.Grow()
+	for task != nil {
+		task()
+		task = t.waitForTask()
+	}
+}
+
+// waitForTask returns nil if enough other workers are idle, and after Close.
+func (t *Transport) waitForTask() func() {
+	defer t.idleWorkerCount.Add(-1)
+	if t.idleWorkerCount.Add(1) > maxIdleWorkers {
+		return nil
+	}
+	select {
+	case task := <-t.idleWorkers:
+		return task
+	case <-t.lifetime.Done():
+		return nil
 	}
 }
 
@@ -112,11 +156,9 @@ func (t *Transport) answerRequest(ctx context.Context, request *frame) *frame {
 	return response
 }
 
-func (t *Transport) sendResponse(ctx context.Context, conn *frameConn, request, response *frame) {
+func (t *Transport) sendResponse(conn *frameConn, request, response *frame) {
 	response.version, response.callID = request.version, request.callID
-	ctx, cancel := context.WithTimeout(ctx, responseWriteTimeout)
-	defer cancel()
-	if err := t.sendFrame(ctx, conn, response); err != nil {
+	if err := conn.writeResponse(t.completeFrame(response)); err != nil {
 		conn.fail(err)
 	}
 	for _, part := range response.attachment.Parts {
@@ -131,9 +173,8 @@ func (t *Transport) runHandler(ctx context.Context, request *frame) (*frame, err
 	if err := cmp.Or(t.checkRelease(request), t.checkAddressee(request), t.checkCaller(ctx, request.method)); err != nil {
 		return nil, err
 	}
-	registered, _ := t.handlers.Load(request.method)
-	handle, ok := registered.(handler)
-	if !ok {
+	handle := t.findHandler(request.method).run
+	if handle == nil {
 		return nil, errors.New("method is not available on this node")
 	}
 	if request.timeout > 0 {

@@ -36,7 +36,8 @@ type Transport struct {
 	network   host.Network
 	logger    *slog.Logger
 	clusterID atomic.Uint64
-	handlers  sync.Map // method ID to handler
+	// handlers maps method IDs to their handlers. The map is replaced, never modified.
+	handlers atomic.Pointer[map[uint32]handler]
 
 	isDiscoveryOnly atomic.Bool
 	// formatVersion is the argument of SetFormatVersion, or zero.
@@ -44,12 +45,12 @@ type Transport struct {
 	// hasCurrentCaller belongs to checkRelease.
 	hasCurrentCaller atomic.Bool
 
-	gate                            *priority.Gate
-	bulkMethods, cancellableMethods sync.Map // sets of method IDs
-
-	// callerCheck is nil until EnableCallerCheck. removedCallerMethods is the set of method IDs that it exempts.
-	callerCheck          atomic.Pointer[callerCheck]
-	removedCallerMethods sync.Map
+	gate *priority.Gate
+	// callerCheck is nil until EnableCallerCheck.
+	callerCheck atomic.Pointer[callerCheck]
+	// idleWorkers passes a call to a goroutine that has finished an earlier one.
+	idleWorkers     chan func()
+	idleWorkerCount atomic.Int32
 
 	// lifetime ends at Close.
 	lifetime context.Context
@@ -80,6 +81,8 @@ type Transport struct {
 func New(network host.Network, logger *slog.Logger) *Transport {
 	t := &Transport{network: network, logger: logger, clients: map[route]*clientConn{}, localCalls: make(chan localCall)}
 	t.startTime, t.routeCheckTurn = time.Now(), make(chan struct{}, 1)
+	t.idleWorkers = make(chan func())
+	t.handlers.Store(&map[uint32]handler{})
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }
@@ -108,10 +111,15 @@ func (t *Transport) GetSentBytes() int64 { return t.sentBytes.Load() }
 func (t *Transport) Close() { t.cancel() }
 
 func (t *Transport) sendFrame(ctx context.Context, conn *frameConn, outgoing *frame) error {
+	return conn.writeFrame(ctx, t.completeFrame(outgoing))
+}
+
+// completeFrame sets the fields of outgoing that depend on the sender, and counts it as sent.
+func (t *Transport) completeFrame(outgoing *frame) *frame {
 	outgoing.version = cmp.Or(outgoing.version, t.selectProtocolVersion())
 	if !outgoing.isAnonymous {
 		outgoing.clusterID = t.clusterID.Load()
 	}
 	t.sentBytes.Add(int64(frameHeaderSize + len(outgoing.body) + outgoing.getAttachmentSize()))
-	return conn.writeFrame(ctx, outgoing)
+	return outgoing
 }
