@@ -63,14 +63,17 @@ func (s *Service) isResponsive(ctx context.Context, peer transport.Peer) bool {
 	return err == nil && health.CanRead
 }
 
-func (s *Service) handleProbe(context.Context, *transport.Empty) (*probeResponse, error) {
+// followerServer answers the writers of the streams that this node follows.
+type followerServer struct{ *Service }
+
+func (s followerServer) handleProbe(context.Context, *transport.Empty) (*probeResponse, error) {
 	health := s.store.GetHealth()
 	return &probeResponse{CanFollow: !health.IsFailed() && s.checkSpace() == nil, CanRead: !health.IsStalled}, nil
 }
 
 func (s *Service) checkSpace() error { return s.checkCopySpace(0, true) }
 
-func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*appendResponse, error) {
+func (s followerServer) handleAppend(_ context.Context, request *appendRequest) (*appendResponse, error) {
 	err := s.updateFollowedReplica(request.Stream, request.RunID, func(followed *replica) error {
 		now := s.config.Catalog.GetTime()
 		if start := s.config.Catalog.GetState().Settings.GetEpochStart(request.Epoch); now.Sub(start).Abs() > maxArrivalSkew {
@@ -92,7 +95,7 @@ func (s *Service) handleAppend(_ context.Context, request *appendRequest) (*appe
 	return &appendResponse{Earliest: reading.Earliest, Latest: reading.Latest}, nil
 }
 
-func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*transport.Empty, error) {
+func (s followerServer) handlePublish(_ context.Context, request *publishRequest) (*transport.Empty, error) {
 	return &transport.Empty{}, s.updateFollowedReplica(request.Stream, request.RunID, func(followed *replica) error {
 		if len(request.Data) > 0 {
 			key := epochlog.Key{Stream: request.Stream, Epoch: request.IndexEpoch}
@@ -105,7 +108,7 @@ func (s *Service) handlePublish(_ context.Context, request *publishRequest) (*tr
 }
 
 // updateFollowedReplica runs update on a running replica, and stops the replica if update fails.
-func (s *Service) updateFollowedReplica(id model.StreamID, runID uint64, update func(*replica) error) error {
+func (s followerServer) updateFollowedReplica(id model.StreamID, runID uint64, update func(*replica) error) error {
 	if runID != s.config.Process.RunID {
 		return fmt.Errorf("follower has restarted since stream %d was opened", id)
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/summary"
@@ -60,7 +62,15 @@ type indexSizes struct {
 	Sizes []int
 }
 
-func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) (*readRunsResponse, error) {
+// indexServer answers the readers of this node's indexes.
+type indexServer struct {
+	*Service
+	// serviceListings and listingSlot belong to handleListServices.
+	serviceListings singleflight.Group
+	listingSlot     chan struct{}
+}
+
+func (s *indexServer) handleReadRuns(ctx context.Context, request *readRunsRequest) (*readRunsResponse, error) {
 	partitionCount := s.config.Catalog.GetState().Settings.PartitionCount
 	if len(request.Partitions) == 0 || int(slices.Max(request.Partitions)) >= partitionCount {
 		return nil, fmt.Errorf("partitions must be a non-empty list of numbers below %d", partitionCount)
@@ -87,7 +97,7 @@ func (s *Service) handleReadRuns(ctx context.Context, request *readRunsRequest) 
 }
 
 // appendStreamRuns adds the stream to response, unless one of its extents is unreadable or does not fit.
-func (s *Service) appendStreamRuns(
+func (s *indexServer) appendStreamRuns(
 	ctx context.Context, response *readRunsResponse, id model.StreamID, extents []state.Extent,
 	partitions []model.Partition,
 ) {
@@ -125,7 +135,7 @@ type listServicesRequest struct {
 }
 
 // handleListServices decodes one epoch's services at a time, for all concurrent calls. They can be as large as its log.
-func (s *Service) handleListServices(_ context.Context, request *listServicesRequest) (*[]summary.Service, error) {
+func (s *indexServer) handleListServices(_ context.Context, request *listServicesRequest) (*[]summary.Service, error) {
 	compareHash := func(service summary.Service, hash summary.ServiceHash) int { return cmp.Compare(service.Hash, hash) }
 	listed, err, _ := s.serviceListings.Do(request.String(), func() (any, error) {
 		var services []summary.Service

@@ -56,8 +56,15 @@ type publication struct {
 	log     *committedLog
 }
 
-// runPublisher writes the index of each closed epoch and makes the epoch readable on both holders.
-func (s *Service) runPublisher(ctx context.Context, closedEpochs <-chan closedEpoch) {
+// publisher writes the index of each closed epoch and makes the epoch readable on both holders.
+type publisher struct {
+	*Service
+	// cachedIndexes is ordered by age. cachedSize is their total size.
+	cachedIndexes []cachedIndex
+	cachedSize    int64
+}
+
+func (s *publisher) run(ctx context.Context, closedEpochs <-chan closedEpoch) {
 	backlogs := map[*outputStream][]publication{}
 	for {
 		select {
@@ -74,7 +81,7 @@ func (s *Service) runPublisher(ctx context.Context, closedEpochs <-chan closedEp
 }
 
 // publishEpoch leaves in backlogs what waits for a cancellation, so that one stream delays no other.
-func (s *Service) publishEpoch(closed closedEpoch, backlogs map[*outputStream][]publication) {
+func (s *publisher) publishEpoch(closed closedEpoch, backlogs map[*outputStream][]publication) {
 	for stream, log := range closed.logs {
 		backlogs[stream] = append(backlogs[stream], publication{through: closed.through, log: log})
 	}
@@ -94,7 +101,7 @@ func (s *Service) publishEpoch(closed closedEpoch, backlogs map[*outputStream][]
 	}
 }
 
-func (s *Service) publishStream(stream *outputStream, next publication) {
+func (s *publisher) publishStream(stream *outputStream, next publication) {
 	request := &publishRequest{Stream: stream.id, RunID: stream.follower.Process.RunID, Through: next.through}
 	if log := next.log; log != nil && log.size > 0 && !log.hasMixedRules {
 		request.IndexEpoch, request.Parts = log.epoch, [][]byte{s.buildIndex(stream.id, log)}
@@ -111,7 +118,7 @@ func (s *Service) publishStream(stream *outputStream, next publication) {
 
 // buildIndex writes the index of log to the local disk and returns it. It has no runs: the
 // assemblers read them from this node's memory, and a later reader makes a holder derive them from the log.
-func (s *Service) buildIndex(id model.StreamID, log *committedLog) []byte {
+func (s *publisher) buildIndex(id model.StreamID, log *committedLog) []byte {
 	current := s.config.Catalog.GetState()
 	derivation := epochlog.Derivation{
 		Key:            epochlog.Key{Stream: id, Epoch: log.epoch},
@@ -144,7 +151,7 @@ type cachedIndex struct {
 
 // evictIndexes keeps the runs after the checkpoint while memory allows. A takeover reads them from every stream, and
 // deriving them costs several times the rest of it.
-func (s *Service) evictIndexes() {
+func (s *publisher) evictIndexes() {
 	current := s.config.Catalog.GetState()
 	s.evictPartialIndexes(current)
 	neededFrom := current.Settings.GetEpoch(current.CheckpointTime)

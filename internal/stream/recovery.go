@@ -29,8 +29,10 @@ type inspection struct {
 	HasOriginalStore bool
 }
 
-// runRecovery seals the open streams whose holders have both restarted or been declared lost.
-func (s *Service) runRecovery(ctx context.Context) {
+// recovery seals the open streams whose holders have both restarted or been declared lost.
+type recovery struct{ *Service }
+
+func (s recovery) run(ctx context.Context) {
 	s.repeatOnChange(ctx, time.Second, func(state *state.State) (hasOpenStreams bool) {
 		for _, stream := range state.Streams {
 			if _, isPrevious := s.getPreviousProcess(stream); !isPrevious || stream.IsSealed {
@@ -56,7 +58,7 @@ func (s *Service) getPreviousProcess(stream *state.Stream) (model.Process, bool)
 	return model.Process{}, false
 }
 
-func (s *Service) recoverStream(ctx context.Context, current *state.State, stream *state.Stream) error {
+func (s recovery) recoverStream(ctx context.Context, current *state.State, stream *state.Stream) error {
 	other := s.getOtherHolder(stream)
 	isOtherLost := !stream.HasCopy(other.Node)
 	remote := &inspection{}
@@ -95,7 +97,7 @@ func mergeExtents(extents []state.Extent) []state.Extent {
 	return slices.CompactFunc(extents, func(a, b state.Extent) bool { return a.Epoch == b.Epoch })
 }
 
-func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspection, error) {
+func (s recovery) handleInspect(_ context.Context, id *model.StreamID) (*inspection, error) {
 	current := s.config.Catalog.GetState()
 	stream := current.Streams[*id]
 	if stream == nil {
@@ -135,7 +137,7 @@ func (s *Service) handleInspect(_ context.Context, id *model.StreamID) (*inspect
 
 // measureEpoch returns the size of an epoch's log. An index records the committed size, which spares
 // reading the log.
-func (s *Service) measureEpoch(state *state.State, key epochlog.Key) (size int64, isIndexed bool, err error) {
+func (s recovery) measureEpoch(state *state.State, key epochlog.Key) (size int64, isIndexed bool, err error) {
 	size, err = s.store.GetIndexedLogSize(key, state.Settings.PartitionCount)
 	if !errors.Is(err, epochlog.ErrMissing) {
 		return size, true, err

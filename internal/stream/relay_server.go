@@ -43,14 +43,15 @@ type relayRequest struct {
 // cellRead reads a cell on its first call, and returns the same result to every caller.
 type cellRead func() (*indexRead, error)
 
-// cellCache holds the recently requested cells.
-type cellCache struct {
+// relay reads cells for other nodes, and caches the recently requested ones.
+type relay struct {
+	*Service
 	mutex sync.Mutex
 	reads map[relayKey]cellRead
 }
 
 // handleRelayRuns answers with the streams of the cell that this node knows. The reader may need others too.
-func (s *Service) handleRelayRuns(ctx context.Context, request *relayRequest) (*readRunsResponse, error) {
+func (s *relay) handleRelayRuns(ctx context.Context, request *relayRequest) (*readRunsResponse, error) {
 	key, state := request.Key, s.config.Catalog.GetState()
 	if slices.ContainsFunc(request.Partitions, func(p model.Partition) bool { return !key.Cell.HasPartition(p) }) {
 		return nil, fmt.Errorf("partitions must be in [%d, %d)", key.Cell.From, key.Cell.To)
@@ -72,29 +73,29 @@ func (s *Service) handleRelayRuns(ctx context.Context, request *relayRequest) (*
 }
 
 // getCellRead returns the cached read of key. If it must add one to a full cache, the oldest epochs are evicted.
-func (s *Service) getCellRead(ctx context.Context, state *state.State, key relayKey) cellRead {
-	s.cells.mutex.Lock()
-	defer s.cells.mutex.Unlock()
-	if read := s.cells.reads[key]; read != nil {
+func (s *relay) getCellRead(ctx context.Context, state *state.State, key relayKey) cellRead {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if read := s.reads[key]; read != nil {
 		return read
 	}
-	if len(s.cells.reads) >= maxCachedCells {
+	if len(s.reads) >= maxCachedCells {
 		compareKeys := func(a, b relayKey) int { return cmp.Compare(a.First, b.First) }
-		delete(s.cells.reads, slices.MinFunc(slices.Collect(maps.Keys(s.cells.reads)), compareKeys))
+		delete(s.reads, slices.MinFunc(slices.Collect(maps.Keys(s.reads)), compareKeys))
 	}
-	s.cells.reads[key] = sync.OnceValues(func() (*indexRead, error) {
+	s.reads[key] = sync.OnceValues(func() (*indexRead, error) {
 		defer time.AfterFunc(getIndexCacheTime(state), func() {
-			s.cells.mutex.Lock()
-			defer s.cells.mutex.Unlock()
-			delete(s.cells.reads, key)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			delete(s.reads, key)
 		})
 		return s.readCell(ctx, state, key)
 	})
-	return s.cells.reads[key]
+	return s.reads[key]
 }
 
 // readCell reads a cell from the holders. Its buffers are never recycled, because handlers share them.
-func (s *Service) readCell(ctx context.Context, state *state.State, key relayKey) (*indexRead, error) {
+func (s *relay) readCell(ctx context.Context, state *state.State, key relayKey) (*indexRead, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	var band []model.Partition

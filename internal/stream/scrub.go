@@ -20,8 +20,10 @@ const (
 	scrubPause = 30 * time.Second
 )
 
-// runScrub verifies this node's complete copies repeatedly, and passes their damage to runRepair.
-func (s *Service) runScrub(ctx context.Context) {
+// scrubber verifies this node's complete copies repeatedly, and passes their damage to runRepair.
+type scrubber struct{ *Service }
+
+func (s scrubber) run(ctx context.Context) {
 	for host.Sleep(ctx, scrubPause) == nil {
 		pacer := host.NewReadPacer(scrubRate)
 		for _, id := range slices.Sorted(maps.Keys(s.config.Catalog.GetState().Streams)) {
@@ -35,7 +37,7 @@ func (s *Service) runScrub(ctx context.Context) {
 }
 
 // listScrubbedExtents returns the final extents of the stream that this node is expected to have.
-func (s *Service) listScrubbedExtents(id model.StreamID) []state.Extent {
+func (s scrubber) listScrubbedExtents(id model.StreamID) []state.Extent {
 	stream := s.config.Catalog.GetState().Streams[id]
 	if stream == nil || !stream.HasCopy(s.config.Process.Node) {
 		return nil
@@ -60,7 +62,7 @@ func (t *replicaTable) listPublishedExtents(id model.StreamID) []state.Extent {
 
 // verifyExtent checks the log, from which the index can be derived, or the index once it has replaced the log. It
 // returns false for a released extent.
-func (s *Service) verifyExtent(id model.StreamID, extent state.Extent) bool {
+func (s scrubber) verifyExtent(id model.StreamID, extent state.Extent) bool {
 	key := epochlog.Key{Stream: id, Epoch: extent.Epoch}
 	file := epochlog.File{Key: key, Kind: epochlog.LogFile}
 	var err error

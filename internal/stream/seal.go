@@ -22,7 +22,13 @@ const (
 	shutdownSealTimeout = time.Second
 )
 
-func (s *Service) runSealer(ctx context.Context) {
+// sealer stops the replicas that make no progress, and seals the streams of stopped ones.
+type sealer struct {
+	*Service
+	writerProbes streamTasks
+}
+
+func (s *sealer) run(ctx context.Context) {
 	s.repeatOnChange(ctx, sealCheckInterval, func(state *state.State) bool {
 		for _, sealed := range s.replicas.removeSealed(state) {
 			s.tasks.Go(sealed.appender.Close)
@@ -32,7 +38,7 @@ func (s *Service) runSealer(ctx context.Context) {
 	})
 }
 
-func (s *Service) sealAtShutdown(ctx context.Context) {
+func (s *sealer) sealAtShutdown(ctx context.Context) {
 	for _, stopped := range s.replicas.close() {
 		s.tasks.Go(stopped.appender.Close)
 	}
@@ -42,7 +48,7 @@ func (s *Service) sealAtShutdown(ctx context.Context) {
 }
 
 // sealStoppedStreams seals the open streams of this process that have stopped or make no progress.
-func (s *Service) sealStoppedStreams(ctx context.Context, current *state.State) {
+func (s *sealer) sealStoppedStreams(ctx context.Context, current *state.State) {
 	var seals sync.WaitGroup
 	defer seals.Wait()
 	for _, stream := range current.Streams {
@@ -69,7 +75,7 @@ func (s *Service) sealStoppedStreams(ctx context.Context, current *state.State) 
 }
 
 // checkProgress returns the reason for sealing the stream, or nil.
-func (s *Service) checkProgress(state *state.State, stream *state.Stream, held *replica) error {
+func (s *sealer) checkProgress(state *state.State, stream *state.Stream, held *replica) error {
 	if err := held.checkRunning(); err != nil {
 		return err
 	}
@@ -94,7 +100,7 @@ func (s *Service) checkProgress(state *state.State, stream *state.Stream, held *
 
 // probeSilentWriter stops a followed stream whose writer has sent nothing for probeInterval and then fails a
 // probe. A writer that is only slow keeps its stream, since a seal makes two more nodes copy and scan its tail.
-func (s *Service) probeSilentWriter(state *state.State, stream *state.Stream, held *replica) {
+func (s *sealer) probeSilentWriter(state *state.State, stream *state.Stream, held *replica) {
 	isSilent := func() bool {
 		_, lastProgress := held.getProgress()
 		return time.Since(lastProgress) > probeInterval

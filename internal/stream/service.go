@@ -94,24 +94,16 @@ type Service struct {
 	copiedFileCount atomic.Int64
 	// committerWakeup is pending after an attempt has ended or a stream has become available.
 	committerWakeup notify.Signal
-	writerProbes    streamTasks
 
 	scanner      otlp.Scanner
 	derivations  singleflight.Group
 	extractions  *extractionQueue
 	dictionaries otlp.Dictionaries
-	// serviceListings and listingSlot belong to handleListServices.
-	serviceListings singleflight.Group
-	listingSlot     chan struct{}
-	// cachedIndexes, which is ordered by age, and cachedSize belong to the publisher.
-	cachedIndexes []cachedIndex
-	cachedSize    int64
-	cacheBudget   atomic.Int64
+	cacheBudget  atomic.Int64
 	// partialIndexes maps an epochlog.Derivation to a partialIndex. partialSize is their total size.
 	partialIndexes sync.Map
 	partialSize    atomic.Int64
 	damage         damageSet
-	cells          cellCache
 	// failedHolders holds the nodes that recently failed to answer a read.
 	failedHolders failureLog
 	// slowHolders holds those that a holderComparison has recently marked.
@@ -132,37 +124,41 @@ func New(config Config) (*Service, error) {
 	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
 	store.SetDefinitionBudget(config.TemplateBudget / 2)
 	s.committerWakeup = notify.NewSignal()
-	s.listingSlot = make(chan struct{}, 1)
 	s.replicas = newReplicaTable(config.Catalog, store)
 	s.outputs = &outputSet{service: s}
 	s.metrics = newMetrics(s)
-	s.cells.reads = map[relayKey]cellRead{}
-	probeMethod.Handle(config.Transport, s.handleProbe)
-	appendMethod.Handle(config.Transport, s.handleAppend)
-	publishMethod.Handle(config.Transport, s.handlePublish)
-	inspectMethod.Handle(config.Transport, s.handleInspect)
-	readRunsMethod.Handle(config.Transport, s.handleReadRuns)
-	relayRunsMethod.Handle(config.Transport, s.handleRelayRuns)
-	listServicesMethod.Handle(config.Transport, s.handleListServices)
-	extractMethod.Handle(config.Transport, s.handleExtract)
-	copyMethod.Handle(config.Transport, s.handleCopy)
+	s.registerHandlers(config.Transport)
 	return s, nil
+}
+
+func (s *Service) registerHandlers(peers *transport.Transport) {
+	follower, indexes := followerServer{s}, &indexServer{Service: s, listingSlot: make(chan struct{}, 1)}
+	probeMethod.Handle(peers, follower.handleProbe)
+	appendMethod.Handle(peers, follower.handleAppend)
+	publishMethod.Handle(peers, follower.handlePublish)
+	inspectMethod.Handle(peers, recovery{s}.handleInspect)
+	readRunsMethod.Handle(peers, indexes.handleReadRuns)
+	listServicesMethod.Handle(peers, indexes.handleListServices)
+	relayRunsMethod.Handle(peers, (&relay{Service: s, reads: map[relayKey]cellRead{}}).handleRelayRuns)
+	extractMethod.Handle(peers, s.handleExtract)
+	copyMethod.Handle(peers, s.handleCopy)
 }
 
 // Run operates the streams until ctx ends, then seals the ones that this process holds.
 func (s *Service) Run(ctx context.Context) error {
 	closedEpochs := make(chan closedEpoch, maxUnpublishedEpochs)
 	s.tasks.Go(func() { (&committer{service: s, closedEpochs: closedEpochs}).run(ctx) })
-	s.tasks.Go(func() { s.runPublisher(ctx, closedEpochs) })
+	s.tasks.Go(func() { (&publisher{Service: s}).run(ctx, closedEpochs) })
 	s.tasks.Go(func() { s.outputs.run(ctx) })
-	s.tasks.Go(func() { s.runSealer(ctx) })
-	s.tasks.Go(func() { s.runRecovery(ctx) })
+	seals := &sealer{Service: s}
+	s.tasks.Go(func() { seals.run(ctx) })
+	s.tasks.Go(func() { recovery{s}.run(ctx) })
 	s.tasks.Go(func() { s.runRepair(ctx) })
-	s.tasks.Go(func() { s.runScrub(ctx) })
-	s.tasks.Go(func() { s.runTailReplication(ctx) })
+	s.tasks.Go(func() { scrubber{s}.run(ctx) })
+	s.tasks.Go(func() { tailCopier{s}.run(ctx) })
 	s.tasks.Go(func() { s.runRelease(ctx) })
 	<-ctx.Done()
-	s.sealAtShutdown(context.WithoutCancel(ctx))
+	seals.sealAtShutdown(context.WithoutCancel(ctx))
 	s.tasks.Wait()
 	return nil
 }

@@ -22,9 +22,12 @@ func findTail(extents []state.Extent, lastCommitted model.Epoch, holder model.No
 	return &state.Tail{FirstEpoch: extents[0].Epoch, Holder: holder}
 }
 
-// runTailReplication syncs and confirms the tails of this node's sealed streams. Assembly waits for
+// tailCopier gives the tails of sealed streams their second copy.
+type tailCopier struct{ *Service }
+
+// run syncs and confirms the tails of this node's sealed streams. Assembly waits for
 // them, so they do not queue behind runRepair or behind each other.
-func (s *Service) runTailReplication(ctx context.Context) {
+func (s tailCopier) run(ctx context.Context) {
 	var replications streamTasks
 	s.repeatOnChange(ctx, repairInterval, func(state *state.State) bool {
 		self := s.config.Process.Node
@@ -44,7 +47,7 @@ func (s *Service) runTailReplication(ctx context.Context) {
 }
 
 // replicateTail ignores the disk budget, because no space is released until the tail has been read.
-func (s *Service) replicateTail(ctx context.Context, stream *state.Stream) error {
+func (s tailCopier) replicateTail(ctx context.Context, stream *state.Stream) error {
 	if err := s.store.GetHealth().WriteError; err != nil {
 		return err
 	}

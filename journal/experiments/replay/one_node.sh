@@ -4,7 +4,7 @@
 export TMPDIR=/dev/shm WINDOW=4s
 print_profiles() {
   local metrics='stream_(commit_seconds_(sum|count)|hedged_commits_total|written_bytes_total|queued_bytes)|refused.* [1-9]'
-  local stages='committer\)\.run$|startAttempt.func[0-9]$|runPublisher$|Service\).handleAppend$|readFrame$|StartAppend$|RunScan$|readInput$'
+  local stages='committer\)\.run$|startAttempt.func[0-9]$|[pP]ublisher(\).run)?$|[.]handleAppend$|readFrame$|StartAppend$|RunScan$|readInput$'
   stages+='|step\).run$|processPartition$|handleReadRuns$|gcBgMarkWorker$|answerCommit$|ReadBatcher\).Run$|runtime.schedule$|Mutex\).lockSlow$'
   sleep 10
   for port in 10002 10006 10010; do curl -s "127.0.0.1:$port/debug/pprof/profile?seconds=5" >"$LOGS/$port.pprof" & done
