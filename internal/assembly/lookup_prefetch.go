@@ -5,7 +5,7 @@ import "flowdedup/internal/platform/model"
 // maxPrefetchedQueries is the number of table lookups whose cache misses overlap.
 const maxPrefetchedQueries = 32
 
-// prefetchQueries starts to load the buckets that the first of queries read in the engine of p. It returns their number,
+// prefetchQueries starts to load the buckets that the first of queries read in p. It returns their number,
 // which is at least one. The first query must be of p.
 func (h lookupHandler[Query]) prefetchQueries(p *partition, queries []Query) (count int) {
 	p.engineMutex.RLock()
