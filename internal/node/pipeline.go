@@ -23,6 +23,7 @@ import (
 	"flowdedup/internal/store/exemplar"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/rejected"
 	"flowdedup/internal/store/search"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/stream/orphan"
@@ -55,6 +56,7 @@ type pipeline struct {
 	streams      *stream.Service
 	assembler    *assembly.Service
 	materializer *materialize.Service
+	rejected     *rejected.Tracker
 	usage        *usage.Meter
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
@@ -96,18 +98,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	if err := p.startExport(clients.Registry); err != nil {
 		return err
 	}
-	var flushExport func(context.Context, model.Shard, model.Time) error
-	if p.exporter != nil {
-		flushExport = p.exporter.FlushExpiring
-	}
-	p.materializer = materialize.New(materialize.Config{
-		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
-		ObserveKeptBytes: p.usage.RecordKeptBytes, ArchiveLinks: p.newArchiveLinks(clients.Registry),
-		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
-		FilterBudget: n.MemoryBudget / filterMemoryDivisor, Process: n.process, Transport: n.transport,
-		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor, Disk: n.Host.Disk, ScratchDirectory: n.getPath("scratch"),
-		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
-	})
+	p.createMaterializer(clients)
 	p.disk.updateStoreSpace(n.consensus, p.getDiskUsage())
 	n.startComponent("materializer", p.materializer.Run)
 	n.startComponent("disk monitor", func(ctx context.Context) error {
@@ -123,6 +114,25 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 	n.metadata.SetStatusSource(p.getNodeStatus)
 	n.pipeline.Store(p)
 	return nil
+}
+
+func (p *pipeline) createMaterializer(clients query.Clients) {
+	n := p.node
+	var flushExport func(context.Context, model.Shard, model.Time) error
+	if p.exporter != nil {
+		flushExport = p.exporter.FlushExpiring
+	}
+	p.rejected = rejected.NewTracker(rejected.Config{
+		Metadata: n.metadata, Budget: n.MemoryBudget / filterMemoryDivisor, Transport: n.transport, Process: n.process,
+	})
+	p.materializer = materialize.New(materialize.Config{
+		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
+		ObserveKeptBytes: p.usage.RecordKeptBytes, ArchiveLinks: p.newArchiveLinks(clients.Registry),
+		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
+		Rejected:         p.rejected,
+		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor, Disk: n.Host.Disk, ScratchDirectory: n.getPath("scratch"),
+		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+	})
 }
 
 func (p *pipeline) startStreams() error {
@@ -227,7 +237,7 @@ func (p *pipeline) startReceiver() error {
 }
 
 func (p *pipeline) recordRejection(rejection usage.Rejection) {
-	p.materializer.RecordRejectedTraces(rejection.TraceIDs)
+	p.rejected.RecordTraces(rejection.TraceIDs)
 	p.node.metadata.Refusals.RecordRejection(rejection.LimitNames)
 }
 

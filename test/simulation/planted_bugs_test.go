@@ -67,7 +67,7 @@ func listPlantedBugs() []plantedBug {
 		{
 			name: "searching only one shard for a larger flow",
 			change: plantStatement(
-				"internal/store/materialize/container_search.go",
+				"internal/store/subsetsearch/searcher.go",
 				"subset.MergeMatches(best, matches)",
 				"if shard != 0 { return err }",
 			),

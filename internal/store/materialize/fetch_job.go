@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"flowdedup/internal/otlp/stored"
-	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/bufferpool"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 	"flowdedup/internal/store/search"
 	"flowdedup/internal/stream"

@@ -9,8 +9,8 @@ import (
 // A link to a member that a later plan adds is unresolved meanwhile. That costs every replica a row and its rewrite,
 // which is more than the member itself. So a traversal follows only as many groups together as fit in its plan whole.
 
-// batchGrowthFactor is the size of a batch of groups of unknown weight, and the most by which another exceeds the groups
-// from which its weight is estimated.
+// batchGrowthFactor is the size of a batch of groups of unknown weight, and the most by which another exceeds the
+// groups from which its weight is estimated.
 const batchGrowthFactor = 16
 
 // groupSample has the number of the groups that a link worker has followed recently, and their weight in plans. Each
@@ -24,8 +24,8 @@ func (s *groupSample) addBatch(groupCount, weight int) (groupWeight int) {
 	return max(s.weight/max(s.groupCount, 1), weight/max(groupCount, 1)) + 1
 }
 
-// getBatchSize returns the number of groups of groupWeight that take half of availableWeight, because they may be larger
-// than expected.
+// getBatchSize returns the number of groups of groupWeight that take half of availableWeight, because they may be
+// larger than expected.
 func (s *groupSample) getBatchSize(groupWeight, availableWeight int) int {
 	return min(max(availableWeight/(2*groupWeight), 1), batchGrowthFactor*s.groupCount)
 }

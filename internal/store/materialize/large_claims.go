@@ -61,7 +61,8 @@ func (w *worker) waitForLargeClaim(ctx context.Context, lanes []largeLane) (regi
 		})
 		if err == nil {
 			err = w.shard.Read(func(snapshot *registry.Snapshot) {
-				seen, tasks = snapshot.State, snapshot.ListTasks(registry.LargeClaims, snapshot.State.Progress.Reported, math.MaxInt)
+				seen = snapshot.State
+				tasks = snapshot.ListTasks(registry.LargeClaims, seen.Progress.Reported, math.MaxInt)
 			})
 		}
 		if err != nil {

@@ -60,7 +60,7 @@ func (w *worker) newMarker(ctx context.Context, state *state.State, claims []reg
 			candidates = append(candidates, claim.Trace)
 		}
 	}
-	m.intact = w.findIntact(ctx, state, candidates)
+	m.intact = w.config.Rejected.FindIntact(ctx, state, candidates)
 	return m, ctx.Err()
 }
 

@@ -3,7 +3,6 @@ package materialize
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"flowdedup/internal/store/registry"
 )
@@ -32,12 +31,12 @@ func (w *worker) runNovelty(ctx context.Context) error {
 
 // judgeCandidates commits the verdicts on the oldest candidate of set, and on the others that need no further wait.
 func (w *worker) judgeCandidates(ctx context.Context, set *registry.CandidateSet) error {
-	search := &containerSearch{lifetime: ctx, candidates: set.Candidates, storedTo: math.MaxInt64}
-	if err := w.submitSearch(search); err != nil {
+	found, err := w.searcher.FindMatches(ctx, set.Candidates)
+	if err != nil {
 		return err
 	}
-	candidates, matches := search.candidates, search.matches
-	judgement, subsetCount := registry.Judgement{Finished: set.ListFinished(search.storedTo)}, 0
+	candidates, matches := found.Candidates, found.Matches
+	judgement, subsetCount := registry.Judgement{Finished: set.ListFinished(found.StoredTo)}, 0
 	for index, candidate := range candidates {
 		bucket := w.settings.GetBucket(candidate.Start).From
 		verdict := registry.Verdict{Record: registry.RecordKey{Bucket: bucket, Fingerprint: candidate.Fingerprint}}

@@ -24,15 +24,17 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/state"
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/store/archivelink"
+	"flowdedup/internal/store/keep"
+	"flowdedup/internal/store/latemark"
 	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/rejected"
 	"flowdedup/internal/store/search"
-	"flowdedup/internal/store/subset"
+	"flowdedup/internal/store/subsetsearch"
 	"flowdedup/internal/stream"
 )
 
@@ -45,12 +47,12 @@ const (
 
 // Index finds windows and links. assembly.Client implements it.
 type Index interface {
+	latemark.Index
 	LookupWindows(ctx context.Context, ids []model.TraceID, starts model.TimeRange) ([][]assembly.Window, error)
 	ListIncomingLinks(
 		ctx context.Context, queries []assembly.LinkQuery, arrivals model.TimeRange, pageSize int,
 	) ([]assembly.LinkPage, error)
 	SampleLinks(ctx context.Context, arrivals model.TimeRange, limit int) ([]model.TraceID, error)
-	SelectLateTraces(ctx context.Context, traces []model.TraceKey, cursor model.Time) ([]model.TraceKey, error)
 	FindNextOccurrences(
 		ctx context.Context, after assembly.Occurrences, starts model.TimeRange,
 	) (assembly.Occurrences, error)
@@ -67,11 +69,10 @@ type Streams interface {
 
 // Shards reaches the shards that any node leads. registry.Client implements it.
 type Shards interface {
+	subsetsearch.Shards
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 	GetRecords(ctx context.Context, keys []registry.RecordKey, detail registry.Detail) ([]*registry.Record, error)
-	WaitForRecords(ctx context.Context, shard model.Shard, start model.Time) (storedTo model.Time, err error)
-	FindContainers(ctx context.Context, shard model.Shard, candidates []subset.Candidate) ([]subset.Match, error)
 }
 
 // Config configures a Service.
@@ -85,16 +86,13 @@ type Config struct {
 	ArchiveLinks *archivelink.Service
 	// MemoryBudget sizes the fetches and the link plans, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
-	// FilterBudget bounds the bytes in which the node remembers the traces that service limits have cut.
-	FilterBudget int64
 	// ShapeIndexBudget bounds the bytes of the shape indexes of the shards that this node leads. The rest of them is
 	// in ScratchDirectory on Disk.
 	ShapeIndexBudget int64
 	Disk             vfs.FS
 	ScratchDirectory string
-	// Transport may be nil if no service is limited.
-	Transport *transport.Transport
-	Process   model.Process
+	// Rejected may be nil if no service is limited.
+	Rejected *rejected.Tracker
 	// ObserveTrace, unless nil, gets each stored part of a trace. fingerprint is zero except for a representative.
 	// mayBePartial is true only for a marked record that has one part. getData returns about size bytes of OTLP.
 	ObserveTrace func(
@@ -125,10 +123,9 @@ type Service struct {
 	chunkSlots    *semaphore.Weighted
 	ledShardCount atomic.Int32
 	namingJobs    chan namingJob
-	// lateCursors holds, for each shard, the last cursor for which runLateMarks has finished on this node.
+	// lateCursors holds, for each shard, the last cursor for which latemark.Run has finished on this node.
 	lateCursors []atomic.Int64
-	rejected    rejectedTraces
-	searches    chan *containerSearch
+	searcher    *subsetsearch.Searcher
 }
 
 // New returns a Service. config.Metadata must already be valid.
@@ -153,11 +150,8 @@ func New(config Config) *Service {
 	s.completeFetcher, s.incompleteFetcher = newFetcher(s, false), newFetcher(s, false)
 	s.namingJobs = make(chan namingJob, s.settings.ShardCount)
 	s.lateCursors = make([]atomic.Int64, s.settings.ShardCount)
-	s.searches = make(chan *containerSearch, s.settings.ShardCount)
+	s.searcher = subsetsearch.New(config.Shards, s.settings)
 	s.linkFetcher, s.keptFetcher = newFetcher(s, true), newFetcher(s, true)
-	if config.Transport != nil {
-		rejectionsMethod.Handle(config.Transport, s.handleRejections)
-	}
 	return s
 }
 
@@ -167,7 +161,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, f := range []*fetcher{s.completeFetcher, s.incompleteFetcher, s.linkFetcher, s.keptFetcher} {
 		goroutines.Go(func() { f.runJobs(ctx) })
 	}
-	goroutines.Go(func() { s.runSearches(ctx) })
+	goroutines.Go(func() { s.searcher.Run(ctx) })
 	goroutines.Go(func() { s.runNaming(ctx) })
 	for id, shard := range s.config.Registry.ListShards() {
 		w := &worker{
@@ -178,6 +172,15 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	goroutines.Wait()
 	return nil
+}
+
+// ListProgress is registry.Service.ListProgress, with each Cursor held back until latemark.Run has reached it.
+func (s *Service) ListProgress() []state.ShardProgress {
+	shards := s.config.Registry.ListProgress()
+	for index := range shards {
+		shards[index].Cursor = min(shards[index].Cursor, model.Time(s.lateCursors[shards[index].Shard].Load()))
+	}
+	return shards
 }
 
 // worker is what the workers of one shard share.
@@ -212,7 +215,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, registry.CompleteClaims) })
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
 	startWorker("large", w.runLargeClaims)
-	startWorker("matches", w.runMatches)
+	startWorker("matches", func(ctx context.Context) error { return keep.RunAdmission(ctx, w.shard, w.logger) })
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
 	if w.config.ArchiveLinks != nil {
@@ -226,7 +229,9 @@ func (w *worker) leadShard(ctx context.Context) {
 		return search.RunIndexer(ctx, w.shard, w.config.Metadata, w.recentTerms)
 	})
 	startWorker("traffic names", w.runTrafficNames)
-	startWorker("late marks", w.runLateMarks)
+	startWorker("late marks", func(ctx context.Context) error {
+		return latemark.Run(ctx, w.shard, w.config.Index, w.config.Metadata, &w.lateCursors[w.shardID])
+	})
 	startWorker("merges", w.shard.RunMerges)
 	startWorker("retention", w.runRetention)
 	workers.Wait()

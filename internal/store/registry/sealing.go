@@ -98,8 +98,8 @@ func (m *machine) advanceSealing() {
 	m.sealFinishedLargeBuckets(others.GetSealedTo(), waiting)
 }
 
-// skipLargeFirstRecords returns the lowest anchor of a batch with a record outside LargeBuckets, or zero, and the buckets
-// of the batches before it. Their verdicts may wait for a large trace.
+// skipLargeFirstRecords returns the lowest anchor of a batch with a record outside LargeBuckets, or zero, and the
+// buckets of the batches before it. Their verdicts may wait for a large trace.
 func (m *machine) skipLargeFirstRecords() (anchor model.Time, waiting []model.Time) {
 	m.scanFirstRecords(func(id BatchID, members *decoder) bool {
 		for _, member := range members.readMembers() {
@@ -114,8 +114,8 @@ func (m *machine) skipLargeFirstRecords() (anchor model.Time, waiting []model.Ti
 	return anchor, waiting
 }
 
-// sealFinishedLargeBuckets removes those of LargeBuckets that end at or before othersTo, and that neither are in waiting
-// nor have a task for a large trace. It acts only behind a claim of model.FormatVersion6, as earlier replicas do not.
+// sealFinishedLargeBuckets removes those of LargeBuckets that end at or before othersTo, are not in waiting and have no
+// task for a large trace. It acts only behind a claim of model.FormatVersion6, because earlier replicas do not.
 func (m *machine) sealFinishedLargeBuckets(othersTo model.Time, waiting []model.Time) {
 	if len(m.State.LargeBuckets) < 2 {
 		return

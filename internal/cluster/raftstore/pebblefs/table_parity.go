@@ -93,8 +93,8 @@ func (d *Disk) ListLiveTables(database *pebble.DB) (paths []string) {
 	return paths
 }
 
-// AreTablesIntact reports whether every table and blob file matches the checksums in its parity file. It is false too if
-// either cannot be read, or once waitForRead has returned false.
+// AreTablesIntact reports whether every table and blob file matches the checksums in its parity file. It is false too
+// if either cannot be read, or once waitForRead has returned false.
 func (d *Disk) AreTablesIntact(database *pebble.DB, waitForRead func(size int) bool) bool {
 	buffer := make([]byte, parity.StripeSize)
 	for _, tablePath := range d.ListLiveTables(database) {

@@ -1,4 +1,6 @@
-package materialize
+// Package rejected remembers the traces of which service limits have rejected spans, in Bloom filters on the node that
+// did. A shard's leader asks all nodes, so that it marks only those records as possibly partial.
+package rejected
 
 import (
 	"context"
@@ -54,28 +56,48 @@ func (f *rejectionFilter) needsSuccessor(now model.Time, window time.Duration) b
 	return now.Sub(f.times.From) > window+minFilterPeriod
 }
 
-// rejectedTraces remembers what this node has rejected, until the traces are stored.
-type rejectedTraces struct {
+// Config configures a Tracker.
+type Config struct {
+	Metadata state.View
+	// Budget bounds the bytes of the filters.
+	Budget int64
+	// Transport may be nil if no service is limited.
+	Transport *transport.Transport
+	Process   model.Process
+}
+
+// Tracker remembers what this node has rejected, until the traces are stored.
+type Tracker struct {
+	config  Config
 	mutex   sync.Mutex
 	filters []rejectionFilter
 }
 
+// NewTracker registers the peer method.
+func NewTracker(config Config) *Tracker {
+	r := &Tracker{config: config}
+	if config.Transport != nil {
+		rejectionsMethod.Handle(config.Transport, r.handleRejections)
+	}
+	return r
+}
+
 // releaseFilters requires mutex.
-func (r *rejectedTraces) releaseFilters(state *state.State) {
+func (r *Tracker) releaseFilters(state *state.State) {
 	r.filters = slices.DeleteFunc(r.filters, func(filter rejectionFilter) bool {
 		return state.GetNearRange(filter.times).To < state.Cursor
 	})
 }
 
-// RecordRejectedTraces must precede the answer that rejects spans of the traces with ids.
-func (s *Service) RecordRejectedTraces(ids []model.TraceID) {
-	r := &s.rejected
+// RecordTraces must precede the answer that rejects spans of the traces with ids.
+func (r *Tracker) RecordTraces(ids []model.TraceID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.releaseFilters(s.config.Metadata.GetState())
-	now, count := s.config.Metadata.GetTime(), len(r.filters)
-	if count == 0 || count < maxFilterCount && r.filters[count-1].needsSuccessor(now, s.settings.Window) {
-		keyCount := int(min(s.config.FilterBudget/maxFilterCount, maxFilterSize) / filterKeySize)
+	state := r.config.Metadata.GetState()
+	r.releaseFilters(state)
+	now, count := r.config.Metadata.GetTime(), len(r.filters)
+	if count == 0 || count < maxFilterCount && r.filters[count-1].needsSuccessor(now, state.Settings.Window) {
+		keyCount := int(min(r.config.Budget/maxFilterCount, maxFilterSize) / filterKeySize)
 		r.filters = append(r.filters, rejectionFilter{Filter: bloom.NewFilter(keyCount), times: model.TimeRange{From: now}})
 	}
 	newest := &r.filters[len(r.filters)-1]
@@ -85,12 +107,12 @@ func (s *Service) RecordRejectedTraces(ids []model.TraceID) {
 	}
 }
 
-func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest) (*rejectionsResponse, error) {
-	r, state := &s.rejected, s.config.Metadata.GetState()
+func (r *Tracker) handleRejections(_ context.Context, request *rejectionsRequest) (*rejectionsResponse, error) {
+	state := r.config.Metadata.GetState()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releaseFilters(state)
-	response := &rejectionsResponse{Process: s.config.Process}
+	response := &rejectionsResponse{Process: r.config.Process}
 	for index, trace := range request.Traces {
 		hash, near := xxh3.Hash(trace.ID[:]), state.GetNearRange(model.TimeRange{From: trace.Start, To: trace.Start + 1})
 		if slices.ContainsFunc(r.filters, func(filter rejectionFilter) bool {
@@ -102,9 +124,9 @@ func (s *Service) handleRejections(_ context.Context, request *rejectionsRequest
 	return response, nil
 }
 
-// findIntact returns those of traces of which no live member of state has rejected a span. It returns none if a member
+// FindIntact returns those of traces of which no live member of state has rejected a span. It returns none if a member
 // does not answer.
-func (s *Service) findIntact(
+func (r *Tracker) FindIntact(
 	ctx context.Context, state *state.State, traces []model.TraceKey,
 ) map[model.TraceKey]bool {
 	var mutex sync.Mutex
@@ -121,7 +143,7 @@ func (s *Service) findIntact(
 			continue
 		}
 		calls.Go(func() error {
-			response, err := rejectionsMethod.Call(ctx, s.config.Transport, member.GetPeer(), &rejectionsRequest{traces})
+			response, err := rejectionsMethod.Call(ctx, r.config.Transport, member.GetPeer(), &rejectionsRequest{traces})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil || response.Process != member.Process {

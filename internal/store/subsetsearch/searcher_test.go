@@ -1,4 +1,4 @@
-package materialize
+package subsetsearch
 
 import (
 	"context"
@@ -18,7 +18,6 @@ import (
 // blockedShards have the records before blockedStart, and the later ones once unblocked is closed. The match of a
 // candidate has its fingerprint.
 type blockedShards struct {
-	Shards
 	unblocked   chan struct{}
 	searchCount atomic.Int32
 }
@@ -45,18 +44,19 @@ func (s *blockedShards) FindContainers(
 func TestSearchesShareCallsAndWaitOnlyForEarlierRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shards := &blockedShards{unblocked: make(chan struct{})}
-		s := &Service{config: Config{Shards: shards}, searches: make(chan *containerSearch, 4)}
-		s.settings = model.Settings{Bucket: time.Minute, ReportInterval: time.Second, ShardCount: 4}
-		go s.runSearches(t.Context())
+		const shardCount = 4
+		searcher := New(shards, model.Settings{Bucket: time.Minute, ReportInterval: time.Second, ShardCount: shardCount})
+		go searcher.Run(t.Context())
 		var finishedCount atomic.Int32
 		startSearch := func(number byte, starts ...model.Time) {
-			search := &containerSearch{lifetime: t.Context()}
+			var candidates []subset.Candidate
 			for _, start := range starts {
-				search.candidates = append(search.candidates, subset.Candidate{Fingerprint: model.Fingerprint{number}, Start: start})
+				candidates = append(candidates, subset.Candidate{Fingerprint: model.Fingerprint{number}, Start: start})
 			}
 			go func() {
-				assert.NoError(t, s.submitSearch(search))
-				assert.Equal(t, []subset.Match{{Fingerprint: model.Fingerprint{number}, End: 1}}, search.matches)
+				result, err := searcher.FindMatches(t.Context(), candidates)
+				assert.NoError(t, err)
+				assert.Equal(t, []subset.Match{{Fingerprint: model.Fingerprint{number}, End: 1}}, result.Matches)
 				finishedCount.Add(1)
 			}()
 			synctest.Wait()
@@ -69,6 +69,6 @@ func TestSearchesShareCallsAndWaitOnlyForEarlierRecords(t *testing.T) {
 		close(shards.unblocked)
 		synctest.Wait()
 		require.EqualValues(t, 3, finishedCount.Load())
-		require.EqualValues(t, 2*s.settings.ShardCount, shards.searchCount.Load())
+		require.EqualValues(t, 2*shardCount, shards.searchCount.Load())
 	})
 }

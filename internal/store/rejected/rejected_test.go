@@ -1,4 +1,4 @@
-package materialize
+package rejected
 
 import (
 	"encoding/binary"
@@ -23,12 +23,12 @@ type stateTimeView struct {
 func (v *stateTimeView) GetState() *state.State { return &v.state }
 func (v *stateTimeView) GetTime() model.Time    { return v.state.Time }
 
-// measureFalsePositiveRate rejects traceRate traces a second for 5 minutes, with a FilterBudget of 256 KiB. It returns
+// measureFalsePositiveRate rejects traceRate traces a second for 5 minutes, with a Budget of 256 KiB. It returns
 // the highest rate among the traces that are stored in one second.
 func measureFalsePositiveRate(t *testing.T, traceRate int) (maxRate float64) {
 	const storingDelaySeconds, sampleCount = 35, 5000
 	view := &stateTimeView{state: state.State{Settings: model.Settings{Window: 30 * time.Second}}}
-	service := &Service{config: Config{Metadata: view, FilterBudget: 256 << 10}, settings: view.state.Settings}
+	tracker := NewTracker(Config{Metadata: view, Budget: 256 << 10})
 	newKey := func(second, index int) (key model.TraceKey) {
 		binary.LittleEndian.PutUint64(key.ID[:], uint64(second)<<32+uint64(index))
 		key.Start = model.Time(0).Add(time.Hour + time.Duration(second)*time.Second)
@@ -41,14 +41,14 @@ func measureFalsePositiveRate(t *testing.T, traceRate int) (maxRate float64) {
 		for index := range traceRate {
 			ids = append(ids, newKey(second, index).ID)
 		}
-		if service.RecordRejectedTraces(ids); storedSecond < 0 {
+		if tracker.RecordTraces(ids); storedSecond < 0 {
 			continue
 		}
 		var request rejectionsRequest
 		for index := range sampleCount {
 			request.Traces = append(request.Traces, newKey(storedSecond, traceRate-1+index))
 		}
-		response, err := service.handleRejections(t.Context(), &request)
+		response, err := tracker.handleRejections(t.Context(), &request)
 		require.NoError(t, err)
 		require.Contains(t, response.Indexes, 0, "the first trace was rejected")
 		maxRate = max(maxRate, float64(len(response.Indexes)-1)/sampleCount)

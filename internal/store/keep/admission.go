@@ -1,40 +1,43 @@
-package materialize
+// Package keep decides which matches of keep rules a shard stores.
+//
+// A kept trace must be stored with its whole group, whose cost is unknown until its links are followed. So the matches
+// of keep rules are admitted in batches, each after the groups of the previous one are finished. A round takes the
+// matches before the link cursor, and rejects those that remain after matchRoundTimeout. A bucket's last matches thus
+// delay its sealing by at most two rounds and one batch.
+package keep
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
 
-// A kept trace must be stored with its whole group, whose cost is unknown until its links are followed. So the matches
-// of keep rules are admitted in batches, each after the groups of the previous one are finished. A round takes the
-// matches before the link cursor, and rejects those that remain after matchRoundTimeout. A bucket's last matches thus
-// delay its sealing by at most two rounds and one batch.
-
 const (
 	matchRoundTimeout = 30 * time.Second
 	// matchGrowthFactor is the most by which a batch exceeds the previous one, from which its duration is estimated.
 	matchGrowthFactor = 8
+	maxBatchSize      = 4096
 )
 
-// runMatches admits or rejects the matches of keep rules, until an error occurs.
-func (w *worker) runMatches(ctx context.Context) error {
+// RunAdmission admits or rejects the matches of shard, which this node leads, until an error occurs.
+func RunAdmission(ctx context.Context, shard *registry.Shard, logger *slog.Logger) error {
 	for {
 		var linkCursor model.Time
-		err := w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+		err := shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
 			linkCursor = state.LinkCursor
 			return state.QueueHeads[registry.WaitingMatches] < linkCursor
 		})
 		if err != nil {
 			return err
 		}
-		err = w.admitMatches(ctx, linkCursor)
+		err = admitMatches(ctx, shard, linkCursor)
 		if errors.Is(err, context.DeadlineExceeded) {
-			w.logger.Warn("matches of keep rules count as over the limit because storing is behind", "before", linkCursor)
-			err = w.shard.RejectMatches(ctx, linkCursor)
+			logger.Warn("matches of keep rules count as over the limit because storing is behind", "before", linkCursor)
+			err = shard.RejectMatches(ctx, linkCursor)
 		}
 		if err != nil {
 			return err
@@ -43,20 +46,20 @@ func (w *worker) runMatches(ctx context.Context) error {
 }
 
 // admitMatches runs one round, for the matches with anchors less than before.
-func (w *worker) admitMatches(ctx context.Context, before model.Time) error {
+func admitMatches(ctx context.Context, shard *registry.Shard, before model.Time) error {
 	deadline := time.Now().Add(matchRoundTimeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	hasMatches, err := w.waitForGroups(ctx, before)
+	hasMatches, err := waitForGroups(ctx, shard, before)
 	for batchSize := 1; err == nil && hasMatches; {
 		start := time.Now()
-		batchSize, err = w.shard.AdmitMatches(ctx, before, batchSize)
+		batchSize, err = shard.AdmitMatches(ctx, before, batchSize)
 		if err == nil {
-			hasMatches, err = w.waitForGroups(ctx, before)
+			hasMatches, err = waitForGroups(ctx, shard, before)
 		}
 		// The next batch gets half of the remaining time, because its groups may be larger.
 		factor := min(time.Until(deadline).Seconds()/2/max(time.Since(start), 1).Seconds(), matchGrowthFactor)
-		batchSize = min(max(int(float64(batchSize)*factor), 1), maxKeptBatchClaims)
+		batchSize = min(max(int(float64(batchSize)*factor), 1), maxBatchSize)
 	}
 	if err != nil && ctx.Err() != nil {
 		return ctx.Err()
@@ -66,8 +69,8 @@ func (w *worker) admitMatches(ctx context.Context, before model.Time) error {
 
 // waitForGroups waits until the kept traces and the link tasks with anchors less than before are finished, or until no
 // match with such an anchor waits. It reports whether one does.
-func (w *worker) waitForGroups(ctx context.Context, before model.Time) (hasMatches bool, err error) {
-	err = w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
+func waitForGroups(ctx context.Context, shard *registry.Shard, before model.Time) (hasMatches bool, err error) {
+	err = shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
 		heads := &state.QueueHeads
 		hasMatches = heads[registry.WaitingMatches] < before
 		return !hasMatches || before <= min(heads[registry.KeptClaims], heads[registry.KeptRepresentatives],

@@ -1,9 +1,15 @@
-package materialize
+// Package latemark records which stored traces have late spans.
+//
+// A trace is checked once, when its shard's cursor has passed its start by a window and a lookback. Its first late span
+// has arrived by then, and assembly is about to forget it. The work needs no durable progress, because the caller holds
+// back the cursor in the metadata.
+package latemark
 
 import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -25,39 +31,35 @@ type additionRange struct {
 	nextStart model.Time
 }
 
-// ListProgress is registry.Service.ListProgress, with each Cursor held back until runLateMarks has reached it.
-func (s *Service) ListProgress() []state.ShardProgress {
-	shards := s.config.Registry.ListProgress()
-	for index := range shards {
-		shards[index].Cursor = min(shards[index].Cursor, model.Time(s.lateCursors[shards[index].Shard].Load()))
-	}
-	return shards
+// Index finds late spans. assembly.Client implements it.
+type Index interface {
+	SelectLateTraces(ctx context.Context, traces []model.TraceKey, cursor model.Time) ([]model.TraceKey, error)
 }
 
-// runLateMarks records which stored traces have late spans. A trace is checked once, when the shard's cursor has
-// passed its start by a window and a lookback. Its first late span has arrived by then, and assembly is about to
-// forget it. The worker needs no durable progress, because it holds back the cursor in the metadata.
-func (w *worker) runLateMarks(ctx context.Context) error {
-	m := &lateMarker{worker: w, gap: w.settings.Window + w.settings.Lookback, cursor: w.config.Metadata.GetState().Cursor}
-	var shard model.Shard
-	err := w.shard.Read(func(snapshot *registry.Snapshot) {
-		shard, m.nextSequence = snapshot.State.Progress.Shard, snapshot.FindAddition(m.cursor.Add(-m.gap))
-	})
+// Run marks the traces of shard, which this node leads, until an error occurs. It sets finishedCursor to each cursor of
+// the shard for which it has finished.
+func Run(ctx context.Context, shard *registry.Shard, index Index, view state.View, finishedCursor *atomic.Int64) error {
+	current := view.GetState()
+	m := &lateMarker{
+		shard: shard, index: index, gap: current.Settings.Window + current.Settings.Lookback, cursor: current.Cursor,
+	}
+	err := shard.Read(func(snapshot *registry.Snapshot) { m.nextSequence = snapshot.FindAddition(m.cursor.Add(-m.gap)) })
 	for err == nil {
-		err = w.shard.WaitUntil(ctx, func(state *registry.ShardState) bool { return state.Progress.Cursor > m.cursor })
+		err = shard.WaitUntil(ctx, func(state *registry.ShardState) bool { return state.Progress.Cursor > m.cursor })
 		if err == nil {
 			err = m.advanceCursor(ctx)
 		}
 		if err == nil {
-			w.lateCursors[shard].Store(int64(m.cursor))
+			finishedCursor.Store(int64(m.cursor))
 		}
 	}
 	return err
 }
 
-// lateMarker is the progress of runLateMarks. A trace is due once cursor has passed its start by gap.
+// lateMarker is the progress of Run. A trace is due once cursor has passed its start by gap.
 type lateMarker struct {
-	*worker
+	shard  *registry.Shard
+	index  Index
 	gap    time.Duration
 	cursor model.Time
 	// ranges has the unchecked additions before nextSequence.
@@ -102,7 +104,7 @@ func (m *lateMarker) markLateTraces(ctx context.Context, traces []model.TraceKey
 	if len(traces) == 0 {
 		return nil
 	}
-	traces, err := m.config.Index.SelectLateTraces(ctx, traces, m.cursor)
+	traces, err := m.index.SelectLateTraces(ctx, traces, m.cursor)
 	if err != nil || len(traces) == 0 {
 		return err
 	}
