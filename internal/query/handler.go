@@ -90,6 +90,7 @@ type Handler struct {
 	mux              *http.ServeMux
 	crossOrigin      *http.CrossOriginProtection
 	results          resultCache
+	sharedRuns       sharedRuns
 	unqueuedSlots    *semaphore.Weighted
 	requestDurations *prometheus.HistogramVec
 }

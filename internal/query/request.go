@@ -43,18 +43,34 @@ type ReadRouter[Reader any] struct {
 
 // HandleStream adds a route whose body stream writes.
 func (r ReadRouter[Reader]) HandleStream(pattern string, stream func(*Reader, context.Context, *ResponseStream) error) {
-	serve := r.Handler.adaptStreamer(func(ctx context.Context, request Request, output *ResponseStream) error {
-		return stream(r.NewReader(request), ctx, output)
-	})
+	r.handleRoute(pattern, r.adaptStream(stream))
+}
+
+// HandleJSON adds a route whose body is the result of get in JSON.
+func (r ReadRouter[Reader]) HandleJSON(pattern string, get func(*Reader, context.Context) (any, error)) {
+	r.handleRoute(pattern, r.adaptGetter(get))
+}
+
+// HandleSharedJSON is HandleJSON for a costly result that depends only on the URL. Concurrent requests may share it.
+func (r ReadRouter[Reader]) HandleSharedJSON(pattern string, get func(*Reader, context.Context) (any, error)) {
+	r.handleRoute(pattern, r.Handler.sharedRuns.shareRoute(r.adaptGetter(get)))
+}
+
+func (r ReadRouter[Reader]) handleRoute(pattern string, serve Route) {
 	r.Handler.HandleRoute(pattern, func(request *http.Request, output *ResponseStream) error {
 		output.hasPlainErrors = r.HasPlainErrors
 		return serve(request, output)
 	})
 }
 
-// HandleJSON adds a route whose body is the result of get in JSON.
-func (r ReadRouter[Reader]) HandleJSON(pattern string, get func(*Reader, context.Context) (any, error)) {
-	r.HandleStream(pattern, func(reader *Reader, ctx context.Context, output *ResponseStream) error {
+func (r ReadRouter[Reader]) adaptStream(stream func(*Reader, context.Context, *ResponseStream) error) Route {
+	return r.Handler.adaptStreamer(func(ctx context.Context, request Request, output *ResponseStream) error {
+		return stream(r.NewReader(request), ctx, output)
+	})
+}
+
+func (r ReadRouter[Reader]) adaptGetter(get func(*Reader, context.Context) (any, error)) Route {
+	return r.adaptStream(func(reader *Reader, ctx context.Context, output *ResponseStream) error {
 		response, err := get(reader, ctx)
 		if err != nil {
 			return err

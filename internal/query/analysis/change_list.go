@@ -94,6 +94,23 @@ func listNewestKeys(flows []records.Presence) []registry.RecordKey {
 	return keys
 }
 
+// rankedPresence has the counts of a flow's newest record.
+type rankedPresence struct {
+	records.Presence
+	traceCount uint64
+	isFirst    bool
+}
+
+func compareRanks(left, right rankedPresence) int {
+	switch {
+	case left.isFirst == right.isFirst:
+		return cmp.Or(right.BucketCount-left.BucketCount, cmp.Compare(right.traceCount, left.traceCount))
+	case left.isFirst:
+		return -1
+	}
+	return 1
+}
+
 // readPage returns the page and the length of the whole list, which is in descending order of the number of buckets.
 // Within each block, flows with more traces break ties, and if areFailuresFirst is set, those with errors come first.
 func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api.ChangedFlow, int, error) {
@@ -101,25 +118,33 @@ func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api
 		return nil, 0, err
 	}
 	candidates := skipPrefix(l.top.ListItems(), l.offset-l.offset%rankedBlockSize)
-	flows, err := l.DescribeKeys(ctx, listNewestKeys(candidates))
+	ranked := make([]rankedPresence, 0, len(candidates))
+	err := l.VisitKeys(ctx, listNewestKeys(candidates), registry.WithoutShape, func(record *registry.Record) error {
+		hasFailures := areFailuresFirst && record.Counts.ErrorCount > 0
+		ranked = append(ranked, rankedPresence{candidates[len(ranked)], record.Counts.TraceCount, hasFailures})
+		return nil
+	})
 	if err != nil {
 		return nil, 0, err
 	}
-	changed := make([]api.ChangedFlow, len(flows))
+	for block := range slices.Chunk(ranked, rankedBlockSize) {
+		slices.SortStableFunc(block, compareRanks)
+	}
+	ranked = query.TakePrefix(skipPrefix(ranked, l.offset%rankedBlockSize), l.limit)
+	keys := make([]registry.RecordKey, len(ranked))
+	for index, flow := range ranked {
+		keys[index] = flow.Newest
+	}
+	flows, err := l.DescribeKeys(ctx, keys)
+	if err != nil {
+		return nil, 0, err
+	}
+	page := make([]api.ChangedFlow, len(flows))
 	for index, flow := range flows {
-		changed[index] = api.ChangedFlow{
-			Flow: flow, BucketCount: candidates[index].BucketCount, ServiceVersions: []api.ServiceVersion{},
+		page[index] = api.ChangedFlow{
+			Flow: flow, BucketCount: ranked[index].BucketCount, ServiceVersions: []api.ServiceVersion{},
 		}
 	}
-	for block := range slices.Chunk(changed, rankedBlockSize) {
-		slices.SortStableFunc(block, func(left, right api.ChangedFlow) int {
-			if order := cmp.Compare(min(right.ErrorCount, 1), min(left.ErrorCount, 1)); order != 0 && areFailuresFirst {
-				return order
-			}
-			return cmp.Or(right.BucketCount-left.BucketCount, cmp.Compare(right.OccurrenceCount, left.OccurrenceCount))
-		})
-	}
-	page := query.TakePrefix(skipPrefix(changed, l.offset%rankedBlockSize), l.limit)
 	return page, l.top.Count, l.setFirstArrivals(ctx, page)
 }
 

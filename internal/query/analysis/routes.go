@@ -19,8 +19,8 @@ func newReader(request query.Request) *reader { return &reader{*records.NewReade
 // RegisterRoutes adds the routes of this package to handler.
 func RegisterRoutes(handler *query.Handler) {
 	router := query.ReadRouter[reader]{Handler: handler, NewReader: newReader}
-	router.HandleJSON("GET /api/v1/buckets/{start}/cardinality", (*reader).getCardinalityReport)
-	router.HandleJSON("GET /api/v1/flows/{fingerprint}/difference", (*reader).getDifference)
-	router.HandleJSON("GET /api/v1/changes", (*reader).getChanges)
+	router.HandleSharedJSON("GET /api/v1/buckets/{start}/cardinality", (*reader).getCardinalityReport)
+	router.HandleSharedJSON("GET /api/v1/flows/{fingerprint}/difference", (*reader).getDifference)
+	router.HandleSharedJSON("GET /api/v1/changes", (*reader).getChanges)
 	router.HandleStream("GET /metrics/changes", (*reader).streamChangeMetrics)
 }

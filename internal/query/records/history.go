@@ -121,7 +121,7 @@ func (r *Reader) DescribeKeys(ctx context.Context, keys []registry.RecordKey) ([
 func (r *Reader) ListArrivals(ctx context.Context, keys []registry.RecordKey) ([]*time.Time, error) {
 	arrivals := make([]*time.Time, 0, len(keys))
 	for batch := range slices.Chunk(keys, LookupBatchSize) {
-		records, err := r.Registry.GetRecords(ctx, batch, registry.WithoutCounts)
+		records, err := r.Registry.GetRecords(ctx, batch, registry.WithoutShape)
 		if err != nil {
 			return nil, err
 		}
