@@ -39,3 +39,28 @@ A hash of the root in each header would save the second scan, about a tenth of i
 
 A surge is a share, not a rate, so a doubling of the traffic is none. Both Wilson intervals use the three standard deviations and the margin of the shifts, because a request tests up to 100,000 failing flows.
 The 99th percentile needs about 1,100 samples for an upper bound. Only the faster range needs that bound, so the other interval stays open, and 400 traces after a deploy show 3% of slow ones.
+
+## Shapes in place, and results that are shared
+
+At 400,000 flows a search still cost 3 CPU-seconds and `changes` 8, and 50 users at 40,000 flows got 503. CPU time of all nodes in ms, on three cores of a
+machine with a load of 35, for one request before and after. All 13 answers were equal byte for byte.
+
+| Change | Request | Before | After |
+|---|---|---|---|
+| Shapes are visited in their block, without copies or a sort, and their bytes are searched before they are decoded | Page of one service | 2,650 | 940 |
+| | Text search | 3,280 | 1,450 |
+| | `difference` | 3,050 | 1,410 |
+| The shard omits unchanged flows, and those that the filter excludes | `changes`, brief | 1,410 | 610 |
+| | The same with 400,000 new flows | 10,980 | 2,560 |
+| | `changes` of one service with 400,000 new flows | 21,870 | 1,710 |
+| Both | `changes` | 7,870 | 3,740 |
+| The shard omits flows that add no name | Jaeger's services; one service's operations | 8,080; 7,080 | 2,040; 1,170 |
+| | Tempo's span names of all services, which few flows share | 8,410 | 7,310 |
+| A node keeps results of sealed buckets | A repeated page or cardinality report | 600 to 6,530 | 30 to 80 |
+| | Repeated `changes` | 7,870 | 2,050 |
+
+The overview polls a range that includes the open bucket, which no cache can answer exactly. So requests for one URL wait for the next run and share it. With that, and with
+the ranking of changes reading no shapes, 50 users on the same three cores completed 276 instead of 128 reads in their 25 s, without a 503. They still waited seconds.
+
+A search for slow spans read every trace. A trace now has a term for each power of two up to its longest span, so `duration > X` is one lookup.
+An upper bound on durations, and the few tags that only Jaeger's model has, still read the whole range.

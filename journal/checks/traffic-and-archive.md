@@ -25,3 +25,14 @@ answer from its own log. It detected a planted count and a planted missing span.
 - A late span that a pause delayed beyond `window` plus `lookback` opened a new window and counted in it, as specified.
 
 Not checked: S3, a slow or full archive, expiry, agents, gRPC, partitions of the network, more than three nodes, high rates, the expiry of idle series, alerts and `surges`.
+
+## Agents, TLS, an upgrade and a restore
+
+Three nodes with a directory, a window of 2 s and `gen --verify --archive`, on 8d25dc2b. Each run read 130 to 250 archived traces.
+
+| Run | Result |
+|---|---|
+| 20 agents over TLS, with a node killed | No violation |
+| A rolling upgrade from 43a59d3 under load, which adds the flag | No violation. The archive starts with format version 6. |
+| A restore of all nodes to a backup from before further uploads | Traces that were archived or waiting at the backup are whole, and so is one that only the abandoned incarnation received. |
+| Three late spans of another client just before the run | `spans_late` grows by 3 more than expected, as in an earlier report of a P5 violation. The counter is cluster-wide and lags, so the cluster is right. The message now names that cause. The restore run had the same with its 2. |
