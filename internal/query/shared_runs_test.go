@@ -26,7 +26,7 @@ func TestRequestsShareOnlyARunThatBeganAfterThem(t *testing.T) {
 		})
 		requests := []struct {
 			url            string
-			start, timeout time.Duration
+			start, timeout int
 			expected       string
 		}{
 			{"/a", 0, 99, "1"}, {"/a?b", 1, 99, "2"},
@@ -39,8 +39,8 @@ func TestRequestsShareOnlyARunThatBeganAfterThem(t *testing.T) {
 		results := make([]string, len(requests))
 		for index, request := range requests {
 			clients.Go(func() {
-				time.Sleep(request.start * time.Second)
-				ctx, cancel := context.WithTimeout(t.Context(), request.timeout*time.Second)
+				time.Sleep(time.Duration(request.start) * time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(request.timeout)*time.Second)
 				defer cancel()
 				var output ResponseStream
 				results[index] = "failed"
