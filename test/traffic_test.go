@@ -128,3 +128,16 @@ func TestTrafficIsSummedByServiceAndChangesBecomeSeries(t *testing.T) {
 		require.Equal(t, new(uint64(1)), readFlowsByName(c, bucket.Start)["failed root"].RootErrorCount)
 	})
 }
+
+func TestTrafficSeriesKeepTheFirst256BytesOfTheirNames(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		long := strings.Repeat("€", 1000)
+		traces := harness.BuildTraces(buildChain(1, harness.Span{Service: long, Name: long},
+			harness.Span{Service: "cart", Name: "get"})...)
+		storeTraces(t, c, traces)
+		_, text := scrapeTraffic(t, c, 0, "")
+		for _, names := range [][2]string{{long[:255], long[:255]}, {"cart", "get"}} {
+			require.Contains(t, text, `calls_total{service="`+names[0]+`",span_name="`+names[1]+`",`)
+		}
+	})
+}
