@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -61,4 +62,30 @@ func BenchmarkVisitRecords(b *testing.B) {
 		require.NoError(b, f.Client.VisitRecords(b.Context(), 0, query, func([]*registry.Record) error { return nil }))
 	}
 	reportTimePerFlow(b, "ns/record")
+}
+
+// BenchmarkRepeatedClaims submits reports of 125,000 known flows through Raft, with all replicas in this process.
+func BenchmarkRepeatedClaims(b *testing.B) {
+	const flowCount = 125_000
+	f, report := startFixture(b), makeReport(origin, flowCount, 0, 1)
+	f.getLeader()
+	f.EditState(func(current *state.State) {
+		members := map[model.NodeID]*state.Member{}
+		for node, member := range current.Members {
+			members[node] = &state.Member{Address: member.Address, MemoryBudget: 8 << 30}
+		}
+		current.Members = members
+	})
+	for index := range report.Claims {
+		report.Claims[index].Fingerprint = xxh3.Hash128Seed(nil, uint64(index)).Bytes()
+	}
+	f.submitReport(report)
+	for b.Loop() {
+		report.Range = model.TimeRange{From: report.Range.To, To: report.Range.To + 1}
+		for index := range report.Claims {
+			report.Claims[index].Trace.Start = report.Range.From
+		}
+		require.Equal(b, report.Range.To, f.submitReport(report)[0])
+	}
+	b.ReportMetric(float64(b.N*flowCount)/b.Elapsed().Seconds(), "claims/s")
 }
