@@ -63,7 +63,9 @@ type textEncoder struct {
 }
 
 func newTextEncoder(isCompressed bool) textEncoder {
-	return textEncoder{isCompressed: isCompressed, compressed: []byte(gzipHeader), pending: finalFixedBlock, pendingSize: 3}
+	return textEncoder{
+		isCompressed: isCompressed, compressed: []byte(gzipHeader), pending: finalFixedBlock, pendingSize: 3,
+	}
 }
 
 func (e *textEncoder) getSize() int { return e.takenSize + len(e.text) }
