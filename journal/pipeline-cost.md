@@ -30,9 +30,10 @@ Unless noted, figures are from one pair that ran at the same time on a **busy** 
 | Indexes and retained epochs use recycled buffers, in eight sizes for each power of two. Workspaces left `sync.Pool`, which lost them between steps. | A third of the allocated bytes; collections fell from 68 to 32 ns a span, with the next row. On 48 machines, filling those new pages had been 2% of the CPU time. | Free buffers stay for 30 to 60 s. |
 | The activity table is a queue of entries with a compact index | An insertion: 250–320 to 85 ns with 3,750 periods a partition, 150–160 to 75–90 with 24,000, and 240 to 155–180 with 170,000 | 24 to 27 bytes a period instead of 22 to 29 |
 | Handlers reuse goroutines, and a response needs no context or timer | Not timed alone; stack growth and dispatch were 85 ns a span at 100,000 spans/s | Four idle goroutines |
+| The checkpoint scrub does not read a file again while it is unchanged and wholly in the page cache | Not timed alone; those passes took up to 3.5 ms a second | Needs Linux 6.5. A bit that flips in the page cache is found by its next reader. |
 | An epoch's summaries may take a sixteenth of the memory budget, up to 896 MiB | By calculation, the fixed 256 MiB refused requests above 6 million spans/s with epochs of 1 s. | |
 
-`8d25dc2b` against the first three and the last on a dedicated machine: `experiments/replay/slow_node.sh`, verified, 750,000 spans/s through agents on three cores.
+`8d25dc2b` against the first three changes and the last on a dedicated machine: `experiments/replay/slow_node.sh`, verified, 750,000 spans/s through agents on three cores.
 The new build also had fewer Raft messages and cheaper indexing for the search, so not all of its gain is from these changes. The pairs are in the order of the
 CPU time that the host withheld: under 2 s; 25 and 122 s. A third run of the old build lost 553 s and timed out, and its partner is the last figure.
 
@@ -79,4 +80,3 @@ So the requests alone would take 9.5 cores at 12 million, and commits and the so
 | AES-GCM with VAES | 45 ns of the 60 between nodes | `crypto/tls` takes no other cipher, so it needs a record protocol or a patched cipher table, and our own assembly. |
 | Packing summaries while they are sorted, and caching them packed | 25 ns, and a quarter of the cache | Readers of other partitions would need a second path, and the serial sort would be longer. |
 | Caching the hashes of repeated runs | Under 10 ns of 28 | Hashing is a third of a fingerprint. Resolving parents across runs is the rest, and remains. |
-| Scrubbing checkpoints only past the page cache | 3.5 ms a second | Damage would be found in 30 s instead of 2. |

@@ -77,8 +77,9 @@ type appendQueue struct {
 	mutex    sync.Mutex
 	groups   []*commitGroup
 	isClosed bool
-	// lastBlockSize and lastRunsSize predict the capacities that the next group needs.
-	lastBlockSize, lastRunsSize int
+	// lastBlockSize and lastSummarySize predict the capacities that the next group needs.
+	lastBlockSize   int
+	lastSummarySize epochlog.SummarySize
 	// epochRecords and epochSummarySize count the requests that arrived in epoch.
 	epoch            model.Epoch
 	epochRecords     int
@@ -222,7 +223,7 @@ func (q *appendQueue) getOpenGroup(state *state.State, rules model.EpochRules, s
 	group := &commitGroup{epoch: q.epoch, rules: rules, createdAt: time.Now()}
 	group.Block = newBlock(state, bufferpool.Get(min(2*q.lastBlockSize, maxGroupSize)), uint32(q.epochRecords))
 	group.Summary = epochlog.NewBlockSummary(group.Block)
-	group.Summary.ReserveRuns(q.lastRunsSize)
+	group.Summary.ReserveMemory(q.lastSummarySize)
 	outcome, finish := context.WithCancelCause(context.Background())
 	timeout := time.AfterFunc(appendTimeout, func() { finish(errAppendTimeout) })
 	group.outcome, group.finish = outcome, func(cause error) {
@@ -271,7 +272,7 @@ func (q *appendQueue) takeGroup(view state.View) (group *commitGroup, openEpoch 
 	q.groups = q.groups[1:]
 	q.size.Add(-group.size)
 	q.updateSignals()
-	q.lastBlockSize, q.lastRunsSize = len(group.Block), group.Summary.GetRunsSize()
+	q.lastBlockSize, q.lastSummarySize = len(group.Block), group.Summary.GetSize()
 	return group, group.epoch
 }
 

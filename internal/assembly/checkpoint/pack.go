@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/codec"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 )
 
@@ -33,6 +34,8 @@ type pack struct {
 	size int64
 	// end is the latest end of a segment's range.
 	end model.Time
+	// intactVersion is the cached content in which the last scrub has found no damage, or zero. The scrub owns it.
+	intactVersion host.FileVersion
 
 	// mutex guards file, which the first read opens. Reads hold it shared.
 	mutex sync.RWMutex

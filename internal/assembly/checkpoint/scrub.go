@@ -56,8 +56,16 @@ func (s *Store) groupSegmentsByPack() map[*pack][]*Segment {
 	return segments
 }
 
-// verifyPack reads stored at once, and its segments one by one only if that fails.
+// verifyPack reads stored at once, and its segments one by one only if that fails. It does not read the same cached
+// pages twice.
 func (s *Store) verifyPack(stored *pack, segments []*Segment, isUncached bool) {
+	version := host.GetCachedVersion(stored.disk, stored.path)
+	isUnreadable := func(segment *Segment) bool { return segment.isUnreadable.Load() }
+	if version != (host.FileVersion{}) && version == stored.intactVersion && !isUncached &&
+		!slices.ContainsFunc(segments, isUnreadable) {
+		return
+	}
+	stored.intactVersion = version
 	data := bufferpool.Get(int(stored.size+directAlignment-1) &^ (directAlignment - 1))
 	defer bufferpool.Put(data)
 	isReadable := isUncached && stored.readDirectly(data)
@@ -79,6 +87,7 @@ func (s *Store) verifyPack(stored *pack, segments []*Segment, isUncached bool) {
 			bufferpool.Put(content)
 		}
 		if err != nil {
+			stored.intactVersion = host.FileVersion{}
 			_ = s.handleReadError(segment, err)
 		} else if segment.isUnreadable.Swap(false) {
 			s.restoreSyncedRange(segment)

@@ -2,10 +2,13 @@ package checkpoint
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/platform/host"
@@ -75,4 +78,31 @@ func TestPackWithUnreadableHeaderDoesNotPreventAStart(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, store.ListRanges(0))
 	})
+}
+
+func TestScrubFindsDamageInARealFileThatItHasAlreadyVerified(t *testing.T) {
+	source, _ := writeTestPack(t)
+	data, err := host.ReadFile(source, testPackPath)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	path := filepath.Join(directory, filepath.Base(testPackPath))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	store, err := openStoreIn(t, vfs.Default, directory)
+	require.NoError(t, err)
+	for range 2 {
+		store.scrubPacks(t.Context(), false)
+	}
+	require.Equal(t, []model.TimeRange{{To: testEnd}}, store.ListRanges(0))
+
+	data[len(data)-1] ^= 1
+	// The file's times have the granularity of the kernel's tick.
+	for version := host.GetCachedVersion(vfs.Default, path); ; {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		if version == (host.FileVersion{}) || host.GetCachedVersion(vfs.Default, path) != version {
+			break
+		}
+	}
+	store.scrubPacks(t.Context(), false)
+	require.Equal(t, []model.TimeRange{{To: 70}}, store.ListRanges(0))
+	store.packs[0].closeFile()
 }

@@ -69,17 +69,21 @@ func (s *Segment) verifyBlocks(blocks []block, data []byte, start int) error {
 
 // appendContent appends the verified bytes of s to output, which is from bufferpool.
 func (s *Segment) appendContent(output []byte) ([]byte, error) {
-	var buffer []byte
-	defer func() { bufferpool.Put(buffer) }()
-	start := len(output)
+	start, source := len(output), s.location.Load()
+	output = bufferpool.Resize(output, start+s.Size)
+	var err error
+	if source.pack == nil {
+		copy(output[start:], source.data)
+	} else if s.Size > 0 {
+		err = source.pack.readAt(output[start:], source.offset)
+	}
 	for _, blocks := range s.Blocks {
-		if len(blocks) > 0 {
-			data, err := s.readBlocks(blocks, &buffer)
-			if err != nil {
-				return output[:start], err
-			}
-			output = bufferpool.Append(output, data)
+		if err == nil {
+			err = s.verifyBlocks(blocks, output[start:], 0)
 		}
+	}
+	if err != nil {
+		return output[:start], err
 	}
 	return output, nil
 }

@@ -22,10 +22,14 @@ const (
 )
 
 func openStore(t *testing.T, disk vfs.FS) (*Store, error) {
+	return openStoreIn(t, disk, "/checkpoints")
+}
+
+func openStoreIn(t *testing.T, disk vfs.FS, directory string) (*Store, error) {
 	logger := slog.New(slog.DiscardHandler)
 	peers := transport.New(simhost.NewWorld(1).GetMachine("a").Start().Network, logger)
 	t.Cleanup(peers.Close)
-	return Open(Config{Disk: disk, Directory: "/checkpoints", Transport: peers, Logger: logger})
+	return Open(Config{Disk: disk, Directory: directory, Transport: peers, Logger: logger})
 }
 
 // writeTestPack stores records, many of them with equal times, in two segments with an empty one between them.

@@ -25,6 +25,25 @@ func DropCachedPages(disk vfs.FS, path string) {
 	}
 }
 
+// GetCachedVersion returns the version of the file at path if all of it is in the page cache, and otherwise zero. While
+// that stays the same, a read returns the same bytes without reaching the disk.
+func GetCachedVersion(disk vfs.FS, path string) FileVersion {
+	file, err := disk.Open(path)
+	if err != nil {
+		return FileVersion{}
+	}
+	defer func() { _ = file.Close() }() // The file is read-only.
+	var status unix.Stat_t
+	var cache unix.Cachestat_t
+	descriptor := file.Fd()
+	if descriptor == vfs.InvalidFd || unix.Fstat(int(descriptor), &status) != nil ||
+		unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &cache, 0) != nil ||
+		int64(cache.Cache)*int64(unix.Getpagesize()) < status.Size {
+		return FileVersion{}
+	}
+	return FileVersion{inode: status.Ino, size: status.Size, changedAt: status.Ctim.Nano()}
+}
+
 func getFreeInodeCount(file vfs.File) (count int64, isKnown bool) {
 	var usage unix.Statfs_t
 	if descriptor := file.Fd(); descriptor == vfs.InvalidFd || unix.Fstatfs(int(descriptor), &usage) != nil {

@@ -11,6 +11,12 @@ import (
 // TemporarySuffix follows the path of a file that WriteFile has not finished.
 const TemporarySuffix = ".tmp"
 
+// FileVersion changes when a file is written or replaced. The zero value is unknown.
+type FileVersion struct {
+	inode           uint64
+	size, changedAt int64
+}
+
 // ReadFile returns the content of the file at path.
 func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)

@@ -15,6 +15,9 @@ func EnableDirectIO(vfs.File) {}
 // DropCachedPages has an effect on Linux only.
 func DropCachedPages(vfs.FS, string) {}
 
+// GetCachedVersion returns zero except on Linux.
+func GetCachedVersion(vfs.FS, string) FileVersion { return FileVersion{} }
+
 func getFreeInodeCount(vfs.File) (count int64, isKnown bool) { return 0, false }
 
 func wrapConnection(conn *net.TCPConn) net.Conn { return conn }

@@ -38,11 +38,20 @@ func NewBlockSummary(block Block) BlockSummary {
 	return BlockSummary{firstOrdinal: int(binary.LittleEndian.Uint32(block[blockHeaderSize:])), isSequenced: true}
 }
 
-// ReserveRuns gives an empty summary room for size bytes of runs.
-func (s *BlockSummary) ReserveRuns(size int) { s.runs = bufferpool.Get(size)[:0] }
+// SummarySize counts the content of a BlockSummary.
+type SummarySize struct{ runsSize, recordCount, serviceCount int }
 
-// GetRunsSize returns the bytes of the runs.
-func (s *BlockSummary) GetRunsSize() int { return len(s.runs) }
+// ReserveMemory gives an empty summary room for about expected.
+func (s *BlockSummary) ReserveMemory(expected SummarySize) {
+	s.runs = bufferpool.Get(expected.runsSize)[:0]
+	s.records = make([]recordSummary, 0, expected.recordCount*5/4)
+	s.services = make([]summary.Service, 0, expected.serviceCount*5/4)
+}
+
+// GetSize returns the size of the content.
+func (s *BlockSummary) GetSize() SummarySize {
+	return SummarySize{len(s.runs), len(s.records), len(s.services)}
+}
 
 // AddRecord copies the summaries of the block's next record. dictionary is that of its otlp.Payload.
 func (s *BlockSummary) AddRecord(
