@@ -46,7 +46,7 @@ type Service struct {
 	// removed is closed before Run returns ErrRemoved.
 	removed chan struct{}
 
-	addressIndex atomic.Pointer[addressIndex]
+	routeTable atomic.Pointer[routeTable]
 	// unreachablePeers is nil or the value of Heartbeat.UnreachablePeers.
 	unreachablePeers atomic.Pointer[[]model.NodeID]
 	// schedulingDelay is the value of NodeStatus.SchedulingDelay.

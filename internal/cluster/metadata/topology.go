@@ -6,19 +6,61 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/model"
 )
 
 const routeCheckJitterPerNode = 2 * time.Millisecond
 
-// ListIntermediaries implements transport.Topology with the live nodes of the metadata group. They are sufficient with
-// one failed machine: if it reaches none of them, it is marked down and its work moves. Those that share the fewest
-// failure domains with both ends are first, because the others may use the same faulty link. Among equals, the leader
-// is last.
+// ListIntermediaries implements transport.Topology. Those that share the fewest failure domains with both ends are
+// first, because the others may use the same faulty link.
 func (s *Service) ListIntermediaries(address string) []string {
-	current := s.Bootstrap.GetLastKnownState()
-	peer := s.findReachableMember(current, address)
+	routes := s.getRouteTable()
+	peer := routes.members[address]
 	if peer == nil {
 		return nil
+	}
+	return state.ListAddresses(slices.SortedStableFunc(slices.Values(routes.intermediaries), func(a, b *state.Member) int {
+		return state.GetOverlapCost(a, &s.config.Self, peer) - state.GetOverlapCost(b, &s.config.Self, peer)
+	}))
+}
+
+// routeTable is derived from state.
+type routeTable struct {
+	state *state.State
+	// members maps addresses to the live members, those that a detour would make live, and the nodes of the metadata
+	// group. A node that cannot reach the leader does not learn that one of the latter is up again.
+	members        map[string]*state.Member
+	intermediaries []*state.Member
+}
+
+// getRouteTable caches its result, because an intermediary checks every call that it forwards.
+func (s *Service) getRouteTable() *routeTable {
+	current, routes := s.Bootstrap.GetLastKnownState(), s.routeTable.Load()
+	if routes != nil && routes.state == current {
+		return routes
+	}
+	routes = &routeTable{
+		state: current, members: make(map[string]*state.Member, len(current.Members)),
+		intermediaries: chooseIntermediaries(current, s.config.Self.Process.Node),
+	}
+	metadataNodes := current.MetadataGroup.ListNodes()
+	for id, member := range current.Members {
+		if member.IsLive() || current.GetEvictionFault(id) == state.FaultUnreachable || slices.Contains(metadataNodes, id) {
+			routes.members[member.Address] = member
+		}
+	}
+	s.routeTable.Store(routes)
+	return routes
+}
+
+// chooseIntermediaries returns the live nodes of the metadata group, the leader last. They are sufficient with one failed
+// machine: if it reaches none of them, it is marked down and its work moves. Once they are reserved, the detours of a
+// whole cluster would keep them from renewing its leases. The followers of node, which are spread evenly, then replace
+// them, and a machine that those cannot reach is evicted.
+func chooseIntermediaries(current *state.State, node model.NodeID) []*state.Member {
+	if len(current.Members) >= state.LargeClusterSize {
+		workers := slices.DeleteFunc(current.ListAllFollowers(node), func(m *state.Member) bool { return !current.IsWorker(m) })
+		return workers[:min(len(workers), state.GroupSize)]
 	}
 	var followers, leader []*state.Member
 	for _, member := range current.LookUpMembers(current.MetadataGroup.ListNodes()) {
@@ -28,35 +70,7 @@ func (s *Service) ListIntermediaries(address string) []string {
 			followers = append(followers, member)
 		}
 	}
-	members := slices.Concat(followers, leader)
-	slices.SortStableFunc(members, func(a, b *state.Member) int {
-		return state.GetOverlapCost(a, &s.config.Self, peer) - state.GetOverlapCost(b, &s.config.Self, peer)
-	})
-	return state.ListAddresses(members)
-}
-
-// addressIndex holds the live members of state, those that a detour would make live, and the nodes of the metadata
-// group. A node that cannot reach the leader does not learn that one of the latter is up again.
-type addressIndex struct {
-	state   *state.State
-	members map[string]*state.Member
-}
-
-// findReachableMember returns nil for an address outside addressIndex. It caches that, because a node of the metadata
-// group checks every call that it forwards.
-func (s *Service) findReachableMember(current *state.State, address string) *state.Member {
-	index := s.addressIndex.Load()
-	if index == nil || index.state != current {
-		index = &addressIndex{current, make(map[string]*state.Member, len(current.Members))}
-		metadataNodes := current.MetadataGroup.ListNodes()
-		for id, member := range current.Members {
-			if member.IsLive() || current.GetEvictionFault(id) == state.FaultUnreachable || slices.Contains(metadataNodes, id) {
-				index.members[member.Address] = member
-			}
-		}
-		s.addressIndex.Store(index)
-	}
-	return index.members[address]
+	return append(followers, leader...)
 }
 
 // DrawRouteCheckDelay implements transport.Topology.

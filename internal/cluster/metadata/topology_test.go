@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +62,34 @@ func TestMemberThatReachesNoMetadataNodeGivesUpItsWork(t *testing.T) {
 		require.Zero(c, control.CountLoads(c.nodes[3].GetState())[cutOff.getID()].PartitionCount)
 		require.Empty(c, c.nodes[3].ListIntermediaries(cutOff.self.Address))
 		require.Empty(c, c.nodes[3].ListIntermediaries("unknown:1"))
+	})
+}
+
+// One faulty machine with many nodes needs thousands of detours, which would keep the leader from renewing leases.
+func TestReservedMetadataNodesForwardNoCalls(t *testing.T) {
+	t.Parallel()
+	runClusterTest(t, state.LargeClusterSize, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		time.Sleep(10 * time.Second)
+		current := c.nodes[0].GetState()
+		caller, peer := c.nodes[len(c.nodes)-1], c.nodes[len(c.nodes)-2]
+		callerCounts := map[string]int{}
+		for _, node := range c.nodes {
+			for _, address := range node.ListIntermediaries(peer.self.Address) {
+				callerCounts[address]++
+			}
+		}
+		for _, member := range current.LookUpMembers(current.MetadataGroup.Desired) {
+			require.Zero(c, callerCounts[member.Address])
+		}
+		require.LessOrEqual(c, slices.Max(slices.Collect(maps.Values(callerCounts))), 2*state.GroupSize)
+
+		c.world.Partition(caller.server, peer.server)
+		countReached := func() int {
+			return len(caller.Clock.PingMembers(c.newContext(), []*state.Member{&peer.self}, state.PeerCallTimeout))
+		}
+		require.Zero(c, countReached())
+		time.Sleep(3 * time.Second)
+		require.Equal(c, 1, countReached())
 	})
 }

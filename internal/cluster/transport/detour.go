@@ -24,6 +24,9 @@ const (
 	directPingLead       = 250 * time.Millisecond
 	forwardedPingTimeout = 500 * time.Millisecond
 	routeCheckInterval   = time.Second
+	// maxConcurrentChecks limits the routes that a node pings at a time, and those that it probes. On saturated machines
+	// most routes look faulty, and checking them all would keep the machines saturated.
+	maxConcurrentChecks = 16
 )
 
 var errDetour = errors.New("peer is reachable only through another node")
@@ -160,8 +163,7 @@ func (t *Transport) endRouteCheck(address string) {
 // checkRoute maintains a detour to address until it responds directly or has no intermediaries. It returns at once
 // if another goroutine is doing so.
 func (t *Transport) checkRoute(address string) {
-	topology := t.topology.Load()
-	if topology == nil || address == t.ownAddress {
+	if t.topology.Load() == nil || address == t.ownAddress {
 		return
 	}
 	ctx, cancel := context.WithCancel(t.lifetime)
@@ -172,12 +174,12 @@ func (t *Transport) checkRoute(address string) {
 	}
 	defer t.routeChecks.CompareAndDelete(address, check)
 	go t.pingDirectly(ctx, address) // A peer that only holds a call ends the check before its turn.
-	for ; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
+	for isFirst := true; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
 		if len(t.listIntermediaries(address)) == 0 {
 			return
 		}
-		endTurn := t.waitForRouteCheckTurn(ctx)
-		_ = host.Sleep(ctx, (*topology).DrawRouteCheckDelay())
+		endTurn := t.waitForRouteCheckTurn(ctx, !isFirst && check.intermediary.Load() == nil)
+		isFirst = false
 		delay := directPingLead
 		for _, candidate := range t.listIntermediaries(address) {
 			if t.pingRoutes(ctx, address, candidate, delay) && ctx.Err() == nil {
@@ -194,19 +196,31 @@ func (t *Transport) checkRoute(address string) {
 	}
 }
 
-// waitForRouteCheckTurn makes this node check one route at a time. When a zone fails, every node checks each of its
-// peers there, and all of those pings would keep the intermediaries from marking them down. A node that has a detour is
-// in a partial partition instead, and needs its other detours at once.
-func (t *Transport) waitForRouteCheckTurn(ctx context.Context) (endTurn func()) {
-	select {
-	case t.routeCheckTurn <- struct{}{}:
-		if len(listRouteChecks(&t.routeChecks, true)) == 0 {
-			return func() { <-t.routeCheckTurn }
+// waitForRouteCheckTurn makes this node check one route at a time, after a random delay. When a zone fails, every node
+// checks each of its peers there, and those pings would grow with the square of the cluster's size. A node that has a
+// detour is in a partial partition instead, and needs its other detours at once. So it checks maxConcurrentChecks routes
+// at a time, except those that hasFailed, for which no intermediary has reached the peer before.
+func (t *Transport) waitForRouteCheckTurn(ctx context.Context, hasFailed bool) (endTurn func()) {
+	isUrgent := func() bool { return !hasFailed && len(listRouteChecks(&t.routeChecks, true)) > 0 }
+	if !isUrgent() {
+		endTurn = acquireSlot(ctx, t.routeCheckTurn)
+		if !isUrgent() {
+			_ = host.Sleep(ctx, (*t.topology.Load()).DrawRouteCheckDelay())
+			return endTurn
 		}
-		<-t.routeCheckTurn
-	case <-ctx.Done():
+		endTurn()
 	}
-	return func() {}
+	return acquireSlot(ctx, t.routeCheckSlots)
+}
+
+// acquireSlot waits for space in slots, or until ctx ends.
+func acquireSlot(ctx context.Context, slots chan struct{}) (release func()) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }
+	case <-ctx.Done():
+		return func() {}
+	}
 }
 
 // pingRoutes pings address directly and, after delay, through intermediary. It reports whether the latter was answered.

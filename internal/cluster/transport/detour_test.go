@@ -136,6 +136,41 @@ func TestForwardedPingsDoNotGrowWithTheNumberOfFailedPeers(t *testing.T) {
 	})
 }
 
+func TestOneDetourDoesNotMultiplyThePingsOfFailedPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world, client, server := startTransports(t)
+		forwarder := new(pingCounter)
+		client.EnableDetours(new(largeTopology))
+		server.EnableDetours(fixedTopology{})
+		startServer(t, world, "intermediary").EnableDetours(forwarder)
+		world.Partition(world.GetMachine("client"), world.GetMachine("server"))
+		_, _ = echoMethod.CallWithTimeout(t.Context(), 5*time.Second, client, serverPeer, &echoMessage{})
+		require.Equal(t, []string{serverAddress}, client.ListDetours())
+		for index := range 200 {
+			peer := transport.Peer{Address: fmt.Sprint("absent", index, ":1")}
+			go func() { _, _ = echoMethod.CallWithTimeout(t.Context(), 2*time.Second, client, peer, &echoMessage{}) }()
+		}
+		time.Sleep(3 * time.Second)
+		require.LessOrEqual(t, forwarder.count.Load(), int64(50))
+		time.Sleep(time.Minute)
+		require.LessOrEqual(t, forwarder.count.Load(), int64(250), "each peer is pinged once, and then one at a time")
+	})
+}
+
+// pingCounter counts the calls that its node is asked to forward to other addresses than serverAddress, and refuses them.
+type pingCounter struct {
+	fixedTopology
+	count atomic.Int64
+}
+
+func (p *pingCounter) ListIntermediaries(address string) []string {
+	if address == serverAddress {
+		return []string{""}
+	}
+	p.count.Add(1)
+	return nil
+}
+
 func TestNodeWithOneDetourFindsItsOthersAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, _ := callUnreachablePeers(t, 40, false)

@@ -37,11 +37,14 @@ func (t *Transport) maintainProbedDetour(ctx context.Context, peer Peer, limits 
 		return
 	}
 	for intermediary := ""; ctx.Err() == nil; _ = host.Sleep(ctx, routeCheckInterval) {
+		release := acquireSlot(ctx, t.probeSlots)
 		candidates := t.listIntermediaries(peer.Address)
 		if !slices.Contains(candidates, intermediary) || !passesProbe(intermediary) {
 			intermediary = findFirstPassing(candidates, passesProbe)
 		}
-		if intermediary == "" || passesProbe("") {
+		needsDetour := intermediary != "" && !passesProbe("")
+		release()
+		if !needsDetour {
 			return
 		}
 		t.startDetour(check, peer.Address, intermediary)

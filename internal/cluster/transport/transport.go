@@ -70,6 +70,8 @@ type Transport struct {
 	slowRoutes  sync.Map // the same, for AvoidSlowRoute
 	// routeCheckTurn is the lock of waitForRouteCheckTurn.
 	routeCheckTurn chan struct{}
+	// routeCheckSlots and probeSlots are semaphores of maxConcurrentChecks.
+	routeCheckSlots, probeSlots chan struct{}
 	// dialTimeouts maps an address to the *clientConn whose dial has timed out last, for dialTimeoutRetention.
 	dialTimeouts sync.Map
 
@@ -83,6 +85,7 @@ func New(network host.Network, logger *slog.Logger) *Transport {
 	t.startTime, t.routeCheckTurn = time.Now(), make(chan struct{}, 1)
 	t.idleWorkers = make(chan func())
 	t.handlers.Store(&map[uint32]handler{})
+	t.routeCheckSlots, t.probeSlots = make(chan struct{}, maxConcurrentChecks), make(chan struct{}, maxConcurrentChecks)
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t
 }
