@@ -230,6 +230,26 @@ func TestLargeClusterSuspendsFewNodesAtOnce(t *testing.T) {
 	require.Len(t, suspended, maxSuspendedCount)
 }
 
+func TestSuspensionsAreLimitedByTheNumberOfMachines(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, statetest.NewZonedState(t, 60, 6, 3))
+	loop.runSteps(40)
+	loop.editHeartbeat = func(request *Heartbeat) bool {
+		if request.Process.Node != "node9" {
+			request.Status.Partitions = nil
+		}
+		return true
+	}
+	loop.runSteps(30)
+	machines := map[string]bool{}
+	for _, member := range loop.state.Members {
+		if loop.controller.nodes.isSuspended(member, loop.now) {
+			machines[member.Machine] = true
+		}
+	}
+	require.Len(t, machines, 1)
+}
+
 func TestLargeClusterAllowsForRetryDelaysBeforeMarkingMembersDown(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, statetest.NewState(t, 500))

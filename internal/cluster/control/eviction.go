@@ -145,7 +145,7 @@ func (c *Controller) selectEvictions(
 		}
 		isNeeded := 2*remainingCount <= memberCount || c.nodes[id].faults.last == state.FaultSlowDisk &&
 			needsSlowDisk(memberCount, remainingCount+len(domains.SelectColocated(evicted, id)))
-		if !isNeeded && domains.CountFaults(append(evicted, id)) <= getMaxSuspendedCount(current) {
+		if !isNeeded && domains.CountFaults(append(evicted, id)) <= getMaxSuspendedCount(len(current.Members)) {
 			evicted, availableCount = append(evicted, id), remainingCount
 		}
 	}

@@ -26,7 +26,7 @@ const (
 	stallStepCount = 4
 	// suspensionDuration is how long a stalled node is given no partitions and no shard leadership.
 	suspensionDuration = time.Minute
-	// One node in suspensionDivisor may be suspended at a time, so that overload does not concentrate
+	// One machine in suspensionDivisor may be suspended at a time, so that overload does not concentrate
 	// the work on fewer nodes.
 	suspensionDivisor = 10
 	// maxSuspendedCount also limits them, because each moved partition is replayed from every member.
@@ -136,20 +136,21 @@ func (c *Controller) suspendNode(current *state.State, id model.NodeID, stage st
 	}
 }
 
-// mayReduceWork reports whether node and the members with isReduced are on at most getMaxSuspendedCount machines.
+// mayReduceWork reports whether node and the members with isReduced are on few enough of the machines.
 func (c *Controller) mayReduceWork(current *state.State, node model.NodeID, isReduced func(*state.Member) bool) bool {
 	domains := c.getFailureDomains(current)
-	machines := map[state.FailureDomain]bool{domains.Smallest[node]: true}
+	machines, reduced := map[state.FailureDomain]bool{}, map[state.FailureDomain]bool{domains.Smallest[node]: true}
 	for id, member := range current.Members {
+		machines[domains.Smallest[id]] = true
 		if isReduced(member) {
-			machines[domains.Smallest[id]] = true
+			reduced[domains.Smallest[id]] = true
 		}
 	}
-	return len(machines) <= getMaxSuspendedCount(current)
+	return len(reduced) <= getMaxSuspendedCount(len(machines))
 }
 
-func getMaxSuspendedCount(state *state.State) int {
-	return min(len(state.Members)/suspensionDivisor+1, maxSuspendedCount)
+func getMaxSuspendedCount(totalCount int) int {
+	return min(totalCount/suspensionDivisor+1, maxSuspendedCount)
 }
 
 // isMajorityOverloaded reports whether at least half of the members are overloaded, not counting excluded. If one

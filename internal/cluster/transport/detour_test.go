@@ -144,7 +144,8 @@ func TestOneDetourDoesNotMultiplyThePingsOfFailedPeers(t *testing.T) {
 		server.EnableDetours(fixedTopology{})
 		startServer(t, world, "intermediary").EnableDetours(forwarder)
 		world.Partition(world.GetMachine("client"), world.GetMachine("server"))
-		_, _ = echoMethod.CallWithTimeout(t.Context(), 5*time.Second, client, serverPeer, &echoMessage{})
+		_, _ = echoMethod.CallWithTimeout(t.Context(), 2*time.Second, client, serverPeer, &echoMessage{})
+		time.Sleep(3 * time.Second)
 		require.Equal(t, []string{serverAddress}, client.ListDetours())
 		for index := range 200 {
 			peer := transport.Peer{Address: fmt.Sprint("absent", index, ":1")}
