@@ -14,6 +14,8 @@ they cannot report to its shards, or look traces up in its partitions. The stall
 | Forward calls through random members | Not built. A machine that reaches few members is rarely found, and yet stays up. |
 | Forward calls through the nodes of the metadata group | Chosen. With one failed machine they are sufficient: it reaches one of them, or else it sends no heartbeat and is marked down. No work has to move. |
 
+From 51 members on, a node's first three followers [replace](zone-loss.md#1008-nodes) the metadata nodes.
+
 Appends are not forwarded. Otherwise both streams of a writer could depend on one other node.
 
 ## Results

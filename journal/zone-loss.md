@@ -60,6 +60,9 @@ A node this small has high fixed costs, so the survivors need less than 1.5 time
 | Fault; mean use of the limit before it | Slowest request | Failed requests | Highest lag | Every copy restored after | Violations |
 |---|---|---|---|---|---|
 | Kill; 75%, before the changes below | 1.4 s | 0 | 22 s | 181 s | 0 |
+| Pause; 57%, with them | 0.4 s | 0 | 16 s | 94 s | 0 |
+
+Before its fault, the second run had requests of up to 1.6 s: when the first bucket was stored, and at times when tests shared the generator's core.
 
 ## 48 machines
 
@@ -72,7 +75,21 @@ No node read any summaries for 30 s, and all spans were refused after 81 s.
 | A derived index was kept for 15 s, which is less than such a step. Holders derived each epoch about three times. | It is kept until every partition has reported past it. |
 | The nodes' own partitions were ahead of the replays, which counted as evidence that the summaries were available. Four healthy nodes were suspended, and their partitions needed a second replay and whole indexes. | A replay is compared only with other replays. |
 
-The changes were not timed alone. The node whose host withheld 55% of its CPU time kept its work because it was no outlier: all 16 shards had the same backlog, to within 15 s, as they waited for the same holders. It lost half of its share once the others had caught up.
+Three local nodes at 330,000 spans/s and half of their CPU limit show no clear effect of the first two changes: the highest lags after a kill were 20 and 31 s without them, and 14 and 31 s with them.
+A CPU limit leaves no idle core to derive on. The node whose host withheld 55% of its CPU time kept its work because it was no outlier: all 16 shards had the same backlog, to within 15 s, as they waited for the same holders. It lost half of its share once the others had caught up.
+
+## 1,008 nodes
+
+21 machines of 8 cores ran 48 nodes each. The cluster collapsed a minute after its load began, and six minutes before a zone was cut off. In the first 10 s, 2,295 of 2,531 detours had one machine at either end.
+All went through the three metadata nodes, which have one thread each; two reached 80 to 98% of it. Every node that had a detour then pinged all its silent peers through them at once, the leases ended, and no leader lasted. One had 16,000 goroutines.
+
+| Change | Reason |
+|---|---|
+| From 51 members on, a node's intermediaries are its first three followers | Forwarding is then spread over all nodes, and cannot stop the leases. A machine that they do not reach is evicted after its probes fail. |
+| A node with a detour checks 16 routes at a time, and retries failed ones one at a time. It also probes 16 at a time. | With 200 dead peers, it sent 200 forwarded pings in 3 s. |
+| At most a tenth of the machines plus one are suspended | The limit was four from 30 nodes on, and counted the nodes of a machine once. With six machines, that suspended all survivors of a zone. |
+
+With the first two, 180 local nodes on five cores lost a paused zone with no detour, no healthy node down and a lag of 28 s. That run was not verified.
 
 ## Pacing and refusal
 

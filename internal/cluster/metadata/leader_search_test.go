@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,13 +50,20 @@ func (n *testNode) countInRequests(pattern []byte) *atomic.Int64 {
 	return &counter.count
 }
 
-// startWithoutLeader starts all nodes, and returns 10 s after it has partitioned the founders from each other.
+// startWithoutLeader starts all nodes, and returns 10 s after it has partitioned the founders from each other and
+// from their intermediaries.
 func (c *testCluster) startWithoutLeader() {
 	c.startNodes(c.nodes...)
 	time.Sleep(10 * time.Second)
 	for index, founder := range c.nodes[:state.GroupSize] {
 		for _, other := range c.nodes[:index] {
 			c.world.Partition(founder.server, other.server)
+		}
+		intermediaries := founder.ListIntermediaries(founder.self.Address)
+		for _, other := range c.nodes[state.GroupSize:] {
+			if slices.Contains(intermediaries, other.self.Address) {
+				c.world.Partition(founder.server, other.server)
+			}
 		}
 	}
 	time.Sleep(10 * time.Second)
@@ -65,9 +73,13 @@ func TestOperationsOfALargeClusterWaitForALeaderWithoutCalls(t *testing.T) {
 	t.Parallel()
 	runClusterTest(t, state.LargeClusterSize, func(c *testCluster) {
 		const operationCount = 100
-		writer := c.nodes[10]
+		writer := c.nodes[30]
 		callCount := writer.countInRequests([]byte("RunControlStep"))
 		c.startWithoutLeader()
+		require.False(c, writer.hasLeaderContact())
+		for _, founder := range c.nodes[:state.GroupSize] {
+			require.NotContains(c, founder.ListIntermediaries(founder.self.Address), writer.self.Address)
+		}
 		callCount.Store(0)
 		var operations errgroup.Group
 		for range operationCount {

@@ -53,13 +53,14 @@ func (s *Service) getRouteTable() *routeTable {
 	return routes
 }
 
-// chooseIntermediaries returns the live nodes of the metadata group, the leader last. They are sufficient with one failed
-// machine: if it reaches none of them, it is marked down and its work moves. Once they are reserved, the detours of a
-// whole cluster would keep them from renewing its leases. The followers of node, which are spread evenly, then replace
-// them, and a machine that those cannot reach is evicted.
+// chooseIntermediaries returns the live nodes of the metadata group, the leader last. They are sufficient with one
+// failed machine: if it reaches none of them, it is marked down and its work moves. Once they are reserved, the detours
+// of a whole cluster would keep them from renewing its leases. The followers of node, which are spread evenly, then
+// replace them, and a machine that those cannot reach is evicted.
 func chooseIntermediaries(current *state.State, node model.NodeID) []*state.Member {
 	if len(current.Members) >= state.LargeClusterSize {
-		workers := slices.DeleteFunc(current.ListAllFollowers(node), func(m *state.Member) bool { return !current.IsWorker(m) })
+		isReserved := func(member *state.Member) bool { return !current.IsWorker(member) }
+		workers := slices.DeleteFunc(current.ListAllFollowers(node), isReserved)
 		return workers[:min(len(workers), state.GroupSize)]
 	}
 	var followers, leader []*state.Member

@@ -198,8 +198,8 @@ func (t *Transport) checkRoute(address string) {
 
 // waitForRouteCheckTurn makes this node check one route at a time, after a random delay. When a zone fails, every node
 // checks each of its peers there, and those pings would grow with the square of the cluster's size. A node that has a
-// detour is in a partial partition instead, and needs its other detours at once. So it checks maxConcurrentChecks routes
-// at a time, except those that hasFailed, for which no intermediary has reached the peer before.
+// detour is in a partial partition instead, and needs its other detours at once. So it checks maxConcurrentChecks
+// routes at a time, unless hasFailed says that no intermediary reached the peer in the previous attempt.
 func (t *Transport) waitForRouteCheckTurn(ctx context.Context, hasFailed bool) (endTurn func()) {
 	isUrgent := func() bool { return !hasFailed && len(listRouteChecks(&t.routeChecks, true)) > 0 }
 	if !isUrgent() {

@@ -158,7 +158,7 @@ func TestOneDetourDoesNotMultiplyThePingsOfFailedPeers(t *testing.T) {
 	})
 }
 
-// pingCounter counts the calls that its node is asked to forward to other addresses than serverAddress, and refuses them.
+// pingCounter counts and refuses the calls that its node is asked to forward, except those to serverAddress.
 type pingCounter struct {
 	fixedTopology
 	count atomic.Int64
