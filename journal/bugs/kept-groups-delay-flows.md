@@ -23,3 +23,8 @@ The decision was made too early: when a report is applied, the cost of a group i
 from the time that took. What remains after 30 s counts as over the limit. The time is the leader's own, so a backlog after a failover sheds nothing that is cheap.
 The price is that a match is stored only after the link cursor has passed it, up to four report intervals later. Pins do not wait.
 `TestSlowKeptGroupsDelayNoSealBeyondItsDeadline` was the expected failure.
+
+With the chains above, for 170 s on shared busy cores, the oldest unsealed bucket was at most 59 s late, against 139 s and rising. It kept 23,063 traces instead of 75,240.
+
+**Left.** An admitted trace's group cannot be given up. Where two consumer groups connected all traffic, each group grew towards 100,000 members, and 185 kept ones
+and those of 20 flows a bucket delayed sealing by over 150 s on two busy cores. That is the known issue "Many links".
