@@ -17,5 +17,3 @@ func ScaleProcessors(context.Context, *priority.Gate, notify.Signal) {}
 
 // UnmapExecutablePages does nothing on this system.
 func UnmapExecutablePages() {}
-
-func collapseResidentPages() {}

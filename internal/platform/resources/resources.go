@@ -75,7 +75,7 @@ func ShareCores(processCount int) {
 }
 
 // TuneGarbageCollector sets the runtime's memory limit within memoryBudget, and adapts the heap growth
-// between collections until ctx ends. After a collection, it moves the heap into huge pages.
+// between collections until ctx ends.
 func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryBudget - min(maxUnmanagedMemory, memoryBudget/4))
@@ -103,7 +103,6 @@ func TuneGarbageCollector(ctx context.Context, memoryBudget int64) {
 		// The runtime applies the percentage to stacks and globals too.
 		rootBytes := scannableBytes - int64(samples[2].Value.Uint64())
 		debug.SetGCPercent(getGCPercentage(int64(samples[0].Value.Uint64())+rootBytes, scannableBytes, memoryBudget))
-		collapseResidentPages()
 	}
 }
 
