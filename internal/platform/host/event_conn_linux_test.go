@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -168,4 +170,28 @@ func TestLargeReadOfAnEventConnIsABacklog(t *testing.T) {
 		require.Eventually(t, func() bool { return batcher.taskCount.Load() == 0 }, time.Minute, time.Millisecond)
 		require.Equal(t, isBacklog, batcher.hasBacklog.Load())
 	}
+}
+
+func TestReadersFollowAnIncreaseOfTheProcessors(t *testing.T) {
+	const processorCount = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	batcher := NewReadBatcher()
+	t.Cleanup(batcher.poller.close)
+	runtime.GOMAXPROCS(processorCount)
+	var readerCount atomic.Int64
+	for range processorCount {
+		client, server := openPipe(t, batcher)
+		go func() {
+			_ = NewEventConn(server, time.Minute).ServeInput(inputFunction(func(data []byte) error {
+				if len(data) > 0 {
+					readerCount.Add(1)
+					<-t.Context().Done()
+				}
+				return nil
+			}))
+		}()
+		_, err := client.Write([]byte{0})
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool { return readerCount.Load() == processorCount }, 10*time.Second, time.Millisecond)
 }

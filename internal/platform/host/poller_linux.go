@@ -142,6 +142,7 @@ func (p *poller) updateMembership(operation int) error {
 
 // wakeReadySockets returns the socket that became ready last, or nil.
 func (p *poller) wakeReadySockets() (last *polledSocket) {
+	p.readers.SetLimit(runtime.GOMAXPROCS(0)) // A node changes it with the load.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for hasMore := p.outerFile != nil; hasMore; {
