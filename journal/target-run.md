@@ -10,3 +10,37 @@ It cannot show whether these hold at 20 million spans/s, with 40,000 agents and 
 3. What are the p99 and the slowest request, also while a zone is destroyed?
 
 The smallest cluster for that has 48 four-core servers, whose disks limit the lookback, and 36 eight-core clients.
+
+Two runs of that size failed while their nodes were a third idle. Whether the priority gate or the number of processors holds storing back needs only a quarter of it:
+12 servers with the same load on each node and shard.
+
+## The first two runs
+
+Both had TLS, 5-minute buckets and a 60 s lookback. The machines' tunnels took about 0.8 cores of each server, and their hosts withheld 13 to 17% of the CPU time on average,
+and over half from five or six servers. **Both failed without a fault.** They acknowledged 20 million spans/s for about 75 s, on about 60 cores, and then refused everything,
+because storing the first 400,000 flows lagged by 60 s.
+
+| Cause | Found by | Change |
+|---|---|---|
+| A batch waited for the slowest of 48 holders | All nodes extracted at the rate of the slowest five | [Slow holders](slow-holders.md) |
+| Reports waited for the names of series, which were read from logs | Assembly lagged before anything was stored | The shards read the names |
+| Refused agents sent six times their load, and reconnected | 70 cores at 0 spans/s, 30% of them in TLS handshakes | One backoff for each agent. The second run had 14,000 refusals a second instead of 470,000. |
+| A takeover derived summaries on one goroutine, three times | Cutting off a zone in the first run | [Zone loss](zone-loss.md) |
+| The priority gate held storing back on idle machines | Five goroutines a node waited at it in an average sample | Below |
+
+## The gate on several cores
+
+The gate was designed on one core. It starts waiting goroutines one at a time, each after a check that nothing else is runnable, and those that it has started are a backlog
+for the next. So background work got about half a core. That kept the CPU time below 70% of two processors, so `GOMAXPROCS` stayed at 2 of 4.
+Time that the host withholds has the same effect.
+
+Each row is one unverified run of about 2 minutes on 12 servers, with 5 million spans/s, 100,000 flows and four shards. The machines' speed varied between runs.
+
+| Variant | Mean `GOMAXPROCS` | Highest decision lag | Clients' p99 in most 5 s periods |
+|---|---|---|---|
+| Unchanged | 2.4 | 49 s, and then paced | 0.1 to 0.6 s |
+| No gate, four processors | 4 | 15 s | 0.5 to 3.6 s |
+| Four processors; an idle one releases all waiting work for 3 ms | 4 | 30 s, and then 5 s | 0.1 to 0.8 s |
+| Waiting counts as demand for processors; 10 ms | 3.0 | 25 s, and then 5 s | 0.2 to 1 s, and 3 to 13 s for 20 s |
+
+The product has the last variant with 5 ms. A run with that demand and 3 ms met a bucket's boundary, so it stored twice as much and is not comparable.

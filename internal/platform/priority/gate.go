@@ -50,6 +50,7 @@ func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Sch
 		maintenance:      maintenanceQueue{background: backgroundSlices, head: make(chan struct{}, 1)},
 	}
 	g.scans = workerpool.New(max(coreCount, minScanSlots), g.runScan)
+	backgroundSlices.sharesSlices = coreCount > 1
 	backgroundSlices.areCommitsOnTime = g.transfers.isUnpaced
 	return g
 }
@@ -94,6 +95,14 @@ func (g *Gate) YieldToDecisions() {
 
 // HasBackgroundWork reports whether background work is running or waiting.
 func (g *Gate) HasBackgroundWork() bool { return g != nil && g.backgroundSlices.isActive() }
+
+// TakeBackgroundWait returns the time for which background work has waited for a processor since the last call.
+func (g *Gate) TakeBackgroundWait() time.Duration {
+	if g == nil {
+		return 0
+	}
+	return time.Duration(g.backgroundSlices.waitTime.Swap(0))
+}
 
 // SetUrgency sets the share of background work, from the usual one at 0 to the highest one at 1.
 func (g *Gate) SetUrgency(urgency float64) {

@@ -55,6 +55,21 @@ func TestBackgroundWorkWaitsOnlyForABacklog(t *testing.T) {
 	})
 }
 
+func TestIdleProcessorReleasesAllWaitingBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := &fakeScheduler{backlogEnd: time.Now().Add(pollInterval)}
+		gate := NewGateWithSchedulers(4, nil, scheduler)
+		var workers sync.WaitGroup
+		for range 8 {
+			workers.Go(func() { assert.Equal(t, pollInterval, measureYield(gate)) })
+		}
+		workers.Wait()
+		require.Equal(t, pollInterval, gate.TakeBackgroundWait())
+		require.EqualValues(t, 2, scheduler.callCount.Load(), "only the first goroutine checks the load")
+		require.Zero(t, gate.TakeBackgroundWait())
+	})
+}
+
 func TestLastingBacklogStarvesNoBackgroundGoroutine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, startTime := newGateWithBacklog(time.Hour), time.Now()

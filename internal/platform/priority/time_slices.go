@@ -9,6 +9,9 @@ import (
 const (
 	// timeSlice is the time for which other work can delay each step of a commit.
 	timeSlice = time.Millisecond
+	// sharedTimeSlice releases all waiting background work once a processor is idle. Starting it one goroutine at a time
+	// would use half a core, however many are idle (journal/target-run.md).
+	sharedTimeSlice = 5 * time.Millisecond
 	// sharePeriod is the time in which a starved level gets its share once.
 	sharePeriod = 50 * time.Millisecond
 	// A processor polls the network before it takes goroutines from another, so repeated polls would be a busy wait.
@@ -43,6 +46,8 @@ type timeSliceQueue struct {
 	// While areCommitsOnTime, unless nil, is true, the level's idle time reduces deficit. A busy node would otherwise
 	// take a minute to be ready for the next burst.
 	areCommitsOnTime func() bool
+	// sharesSlices selects sharedTimeSlice.
+	sharesSlices bool
 	// head is a lock. Its holder is the only goroutine that uses scheduler and deficit.
 	head chan struct{}
 	// deficit is the waiting time for which the level has not had its share yet.
@@ -50,6 +55,8 @@ type timeSliceQueue struct {
 	// sliceEnd is in nanoseconds after origin.
 	origin   time.Time
 	sliceEnd atomic.Int64
+	// waitTime is the total time, in nanoseconds, for which the level has waited.
+	waitTime atomic.Int64
 }
 
 func newTimeSliceQueue(
@@ -87,17 +94,22 @@ func (q *timeSliceQueue) waitWithShare(percent int64) {
 	}
 	share, runTime := float64(percent)/100, timeSlice
 	waitPerRunTime := (1 - share) / share
-	if isStarved := q.waitForBacklog(q.burstTimeout + scaleDuration(sharePeriod, 1-share)); isStarved {
+	previousDeficit := q.deficit
+	load, isStarved := q.waitForBacklog(q.burstTimeout + scaleDuration(sharePeriod, 1-share))
+	q.waitTime.Add(int64(q.deficit - previousDeficit))
+	if isStarved {
 		runTime = min(scaleDuration(q.deficit-q.burstTimeout, 1/waitPerRunTime), sharePeriod)
+	} else if load.HasIdleProcessor && q.sharesSlices {
+		runTime = sharedTimeSlice
 	}
 	q.deficit = min(max(q.deficit-scaleDuration(runTime, waitPerRunTime), 0), q.burstTimeout+sharePeriod)
 	q.sliceEnd.Store(q.getTime() + int64(runTime))
 }
 
 // waitForBacklog waits until no other goroutine needs the processor, or the level is starved because its deficit has
-// reached maxDeficit.
-func (q *timeSliceQueue) waitForBacklog(maxDeficit time.Duration) (isStarved bool) {
-	load := q.scheduler.GetLoad()
+// reached maxDeficit. load is the last that it has seen.
+func (q *timeSliceQueue) waitForBacklog(maxDeficit time.Duration) (load SchedulerLoad, isStarved bool) {
+	load = q.scheduler.GetLoad()
 	// Only an idle processor polls the network, so without one a backlog can be hidden in the sockets.
 	mustWait := load.HasBacklog || !load.HasIdleProcessor
 	for round := 0; mustWait && q.deficit < maxDeficit; round++ {
@@ -109,9 +121,10 @@ func (q *timeSliceQueue) waitForBacklog(maxDeficit time.Duration) (isStarved boo
 			q.scheduler.WaitForNetworkPoll()
 		}
 		q.deficit += time.Since(startTime)
-		mustWait = q.higher.hasWaiters() || q.scheduler.GetLoad().HasBacklog
+		load = q.scheduler.GetLoad()
+		mustWait = q.higher.hasWaiters() || load.HasBacklog
 	}
-	return q.deficit >= maxDeficit
+	return load, q.deficit >= maxDeficit
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

@@ -47,6 +47,8 @@ func ScaleProcessors(ctx context.Context, gate *priority.Gate, largeReads notify
 			if gate.HasBackgroundWork() { // It also occupies a processor while it waits for the disk.
 				usedCores = max(usedCores, 1)
 			}
+			// The gate keeps the utilization low by holding work back, so that work's wait counts as demand.
+			usedCores += min(float64(gate.TakeBackgroundWait())/float64(time.Since(startTime)), 1)
 			count = policy.addSample(usedCores, gate.GetScanDelay())
 		}
 		runtime.GOMAXPROCS(count)

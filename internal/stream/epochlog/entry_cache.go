@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"flowdedup/internal/otlp/columns"
 	"flowdedup/internal/platform/model"
@@ -18,7 +19,7 @@ type entryTable struct {
 	mutex sync.RWMutex
 	// entries is indexed by ID.
 	entries [][]byte
-	size    int
+	size    atomic.Int64
 }
 
 // findEntry returns nil if the table lacks id.
@@ -49,19 +50,15 @@ func (t *entryTable) addDefinitions(payload []byte) error {
 	for index, entry := range entries {
 		id := int(columns.Listing(payload).GetID(index))
 		if addedCount := id + 1 - len(t.entries); addedCount > 0 {
-			t.entries, t.size = append(t.entries, make([][]byte, addedCount)...), t.size+addedCount*sliceSize
+			t.entries = append(t.entries, make([][]byte, addedCount)...)
+			t.size.Add(int64(addedCount * sliceSize))
 		}
 		if t.entries[id] == nil {
-			t.entries[id], t.size = bytes.Clone(entry), t.size+len(entry)
+			t.entries[id] = bytes.Clone(entry)
+			t.size.Add(int64(len(entry)))
 		}
 	}
 	return err
-}
-
-func (t *entryTable) getSize() int64 {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return int64(t.size)
 }
 
 func newUndefinedEntryError(generation uint32, id columns.EntryID) error {
@@ -91,7 +88,7 @@ func (c *entryCache) getTable(key dictionaryKey) *entryTable {
 	defer c.mutex.Unlock()
 	var size int64
 	for _, table := range c.tables {
-		size += blockAlignment + table.getSize()
+		size += blockAlignment + table.size.Load()
 	}
 	if c.tables == nil || size > min(cmp.Or(c.memoryBudget, maxCachedEntriesSize), maxCachedEntriesSize) {
 		c.tables = map[dictionaryKey]*entryTable{}
