@@ -35,6 +35,8 @@ type ShownRecord struct {
 type FlowDurations struct {
 	trend.Durations
 	Shown ShownRecord
+	// newestBucket is that of Newest.
+	newestBucket model.Time
 }
 
 // AddRecord takes the records of the range, the newest first, and those of the baseline.
@@ -42,6 +44,10 @@ func (d *FlowDurations) AddRecord(record *Record, isCurrent bool) {
 	if !isCurrent {
 		d.Baseline.Merge(record.Counts.Durations)
 		return
+	}
+	if len(d.Newest) == 0 || record.Key.Bucket == d.newestBucket {
+		d.newestBucket = record.Key.Bucket
+		d.Newest.Merge(record.Counts.Durations)
 	}
 	d.Current.Merge(record.Counts.Durations)
 	d.Shown.offerRecord(record)
@@ -180,7 +186,7 @@ func (c *comparer) compareFlow(fingerprint model.Fingerprint) {
 	var flow comparedFlow
 	var shapeLocation Location
 	c.durations.Current, c.durations.Baseline = c.durations.Current[:0], c.durations.Baseline[:0]
-	c.durations.Shown = ShownRecord{}
+	c.durations.Newest, c.durations.Shown = c.durations.Newest[:0], ShownRecord{}
 	for index, records := range c.pending {
 		if len(records) == 0 || records[0].Key.Fingerprint != fingerprint {
 			continue
@@ -207,7 +213,7 @@ func (c *comparer) compareFlow(fingerprint model.Fingerprint) {
 	}
 	if _, isShifted := c.durations.FindShift(); isShifted {
 		const fixedSize, binSize = 128, 16
-		c.shiftedSize += fixedSize + binSize*(len(c.durations.Current)+len(c.durations.Baseline))
+		c.shiftedSize += fixedSize + binSize*(2*len(c.durations.Current)+len(c.durations.Baseline))
 		c.result.Shifted, c.durations = append(c.result.Shifted, c.durations), FlowDurations{}
 	}
 }

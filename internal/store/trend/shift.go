@@ -22,8 +22,8 @@ const (
 // a large bucket, which could not show a shift.
 const MinRecordTraceCount = 3
 
-// Durations has the durations of one flow in both ranges.
-type Durations struct{ Current, Baseline model.Histogram }
+// Durations has the durations of one flow in both ranges. Newest is the part of Current in the flow's newest bucket.
+type Durations struct{ Current, Baseline, Newest model.Histogram }
 
 // Shift is the change of a percentile. Ratio is its estimate in the range over that in the baseline.
 type Shift struct {
@@ -62,12 +62,17 @@ func (d Durations) FindShift() (found Shift, isShifted bool) {
 	return found, isShifted
 }
 
-// hasTailSurged reports whether the share of the traces from threshold on has surged. Slow traces that have begun only
-// recently are too few to bound a percentile of the range, but their number is certain.
+// hasTailSurged reports whether the share of the traces from threshold on has surged: in the range, or in its newest
+// bucket against all earlier ones. Slow traces that have begun only recently are too few to bound a percentile of the
+// range, but their number is certain.
 func (d Durations) hasTailSurged(threshold time.Duration, currentCount, baselineCount uint64) bool {
 	current := Share{Count: countTail(d.Current, threshold), Total: currentCount}
-	return current.Count >= MinSurgeCount &&
-		current.HasSurged(Share{Count: countTail(d.Baseline, threshold), Total: baselineCount})
+	baseline := Share{Count: countTail(d.Baseline, threshold), Total: baselineCount}
+	newest := Share{Count: countTail(d.Newest, threshold), Total: d.Newest.GetCount()}
+	earlier := Share{
+		Count: baseline.Count + current.Count - newest.Count, Total: baseline.Total + current.Total - newest.Total,
+	}
+	return current.HasSurged(baseline) || newest.HasSurged(earlier)
 }
 
 // countTail sums the bins that end after threshold.

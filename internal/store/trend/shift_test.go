@@ -69,13 +69,15 @@ func TestThreePercentOfSlowTracesShiftThe99thPercentile(t *testing.T) {
 }
 
 func TestLargeSamplesOfOneDistributionHaveNoShift(t *testing.T) {
-	random := rand.New(rand.NewPCG(11, 12))
+	random, newestRandom := rand.New(rand.NewPCG(11, 12)), rand.New(rand.NewPCG(17, 18))
 	for range 500 {
 		spread := 3 * random.Float64()
 		comparison := Durations{
 			Current:  drawHistogram(random, 1+random.IntN(3000), time.Second, spread),
 			Baseline: drawHistogram(random, 1+random.IntN(3000), time.Second, spread),
 		}
+		comparison.Newest = drawHistogram(newestRandom, newestRandom.IntN(1000), time.Second, spread)
+		comparison.Current.Merge(comparison.Newest)
 		found, isShifted := comparison.FindShift()
 		require.False(t, isShifted, "%v with a spread of %v", found, spread)
 	}
@@ -98,4 +100,18 @@ func TestRecentSlowTracesAreFoundInALongRange(t *testing.T) {
 		require.Greater(t, found.Ratio, 4.0)
 		require.Greater(t, found.AddedSeconds, 10.0)
 	}
+}
+
+func TestRecentSlowTracesAreFoundDespiteAShortBaseline(t *testing.T) {
+	const median, spread, tracesPerMinute = 15 * time.Millisecond, 0.3, 720
+	random := rand.New(rand.NewPCG(15, 16))
+	comparison := Durations{
+		Baseline: drawHistogram(random, tracesPerMinute, median, spread),
+		Current:  drawHistogram(random, 10*tracesPerMinute, median, spread),
+		Newest:   drawHistogram(random, 6*tracesPerMinute, median, spread),
+	}
+	comparison.Newest.Merge(drawHistogram(random, tracesPerMinute*3/100, 900*time.Millisecond, 0.1))
+	comparison.Current.Merge(comparison.Newest)
+	found, _ := comparison.FindShift()
+	require.Greater(t, found.Ratio, 10.0)
 }
