@@ -112,6 +112,11 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [traffic-metrics.md](traffic-metrics.md) | Storing and serving traffic metrics |
 | [viewer-routes.md](viewer-routes.md) | Tempo's and Jaeger's routes on one search |
 | [whole-node.md](whole-node.md) | The whole node |
+| [archive-links.md](archive-links.md) | Links into the archive: a second worker that follows unresolved links |
+| [pipeline-cost.md](pipeline-cost.md) | The cost from the append to the decision |
+| [slow-holders.md](slow-holders.md) | Slow holders |
+| [store-cost.md](store-cost.md) | The cost of storing, Raft and Pebble |
+| [target-run.md](target-run.md) | 20 million spans a second on real machines |
 | [checks/agent.md](checks/agent.md) | Independent check of the agent |
 | [checks/histories.md](checks/histories.md) | Recorded histories of the five promises |
 | [checks/replaced-tests.md](checks/replaced-tests.md) | Check of the tests that format 6 replaced |

@@ -235,3 +235,6 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [kept-groups-delay-flows.md](kept-groups-delay-flows.md) | Kept groups delayed the groups of flows |
 | [followers-in-one-zone.md](followers-in-one-zone.md) | A writer had both followers in one zone |
 | [late-seal-on-saturated-cores.md](late-seal-on-saturated-cores.md) | A bucket was sealed after 134 s on saturated cores |
+| [decreasing-counters.md](decreasing-counters.md) | Traffic counters decreased after a loss or a restore |
+| [diluted-tail.md](diluted-tail.md) | `changes` missed a deploy with 3% slow requests |
+| [large-traces-wait-for-each-other.md](large-traces-wait-for-each-other.md) | A slow large trace delayed the later ones of its shard |
