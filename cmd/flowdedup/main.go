@@ -36,6 +36,7 @@ type commandLine struct {
 	Explain     explainCommand     `cmd:"" help:"Say what has become of a trace ID."`
 	Pin         pinCommand         `cmd:"" help:"Store a recent trace, with its link group and its late spans."`
 	Keep        keepCommand        `cmd:"" help:"Add, list and remove the rules that keep matching traces."`
+	Erase       eraseCommand       `cmd:"" help:"Remove the attributes and events of traces from every node."`
 	History     historyCommand     `cmd:"" help:"Show a flow's counts and durations in each bucket."`
 	Changes     changesCommand     `cmd:"" help:"List new, vanished and shifted flows."`
 	Diff        diffCommand        `cmd:"" help:"Show how a flow differs from the nearest known flow."`

@@ -55,6 +55,11 @@ func confirmRetention(ctx context.Context, client *api.Client, retention api.Dur
 	if description == "" {
 		return nil
 	}
+	return confirmDeletion(ctx, description, isConfirmed)
+}
+
+// confirmDeletion shows description. On a terminal it also asks, unless isConfirmed.
+func confirmDeletion(ctx context.Context, description string, isConfirmed bool) error {
 	fmt.Fprintln(os.Stderr, description)
 	if isConfirmed || !term.IsTerminal(int(os.Stdin.Fd())) {
 		return nil

@@ -149,7 +149,7 @@ func (n *Node) startControlPlane(ctx context.Context, peerListener, apiListener 
 	tempo.RegisterRoutes(n.queries)
 	admin.RegisterRoutes(n.queries, admin.Config{
 		Node: n.ID, Metadata: n.metadata, Commands: n.metadata.Admin, Bootstrap: n.metadata.Bootstrap,
-		Transport: n.transport, GetDiskShortage: n.disk.getShortage,
+		Transport: n.transport, GetDiskShortage: n.disk.getShortage, GetDiskReport: n.getDiskReport,
 	})
 	n.startComponent("API", func(ctx context.Context) error { return n.serveAPI(ctx, apiListener) })
 	return nil

@@ -20,6 +20,7 @@ import (
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/export"
 	"flowdedup/internal/store/archivelink"
+	"flowdedup/internal/store/eraser"
 	"flowdedup/internal/store/exemplar"
 	"flowdedup/internal/store/materialize"
 	"flowdedup/internal/store/registry"
@@ -58,6 +59,7 @@ type pipeline struct {
 	materializer *materialize.Service
 	rejected     *rejected.Tracker
 	usage        *usage.Meter
+	eraser       *eraser.Service
 	receiver     *ingest.Receiver
 	// exporter is nil without an export endpoint.
 	exporter *export.Service
@@ -73,7 +75,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		Registry: registry.NewClient(n.transport, n.metadata), Assembly: assembly.NewClient(n.metadata, n.transport),
 	}
 	n.queries.SetClients(clients)
-	p.startRegistry()
+	p.startRegistry(clients.Registry)
 	p.batcher = host.NewReadBatcher()
 	p.batcher.AfterRead = n.Gate.YieldToScans
 	n.startComponent("read batcher", p.batcher.Run)
@@ -309,7 +311,7 @@ type commitTracker struct {
 	*refusals.Recorder
 }
 
-func (p *pipeline) startRegistry() {
+func (p *pipeline) startRegistry(client *registry.Client) {
 	n := p.node
 	p.registry = registry.New(registry.Config{
 		Consensus: n.consensus, Transport: n.transport, Metadata: n.metadata, LargeReads: n.LargeReads,
@@ -317,4 +319,6 @@ func (p *pipeline) startRegistry() {
 	})
 	search.Serve(p.registry)
 	exemplar.Serve(p.registry)
+	p.eraser = eraser.New(p.registry, client, n.metadata, n.Logger)
+	n.startComponent("eraser", p.eraser.Run)
 }

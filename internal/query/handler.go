@@ -31,6 +31,7 @@ import (
 	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/ingest/usage"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/httperror"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -93,6 +94,7 @@ type Handler struct {
 	sharedRuns       sharedRuns
 	unqueuedSlots    *semaphore.Weighted
 	requestDurations *prometheus.HistogramVec
+	erasures         erasure.Cache
 }
 
 // New returns a handler whose reads fail with 503 until SetClients is called.

@@ -45,6 +45,9 @@ func (p *Parameters) RejectRequest(format string, arguments ...any) {
 // GetHeader returns the header of the request.
 func (p *Parameters) GetHeader() http.Header { return p.request.Header }
 
+// GetRequest returns the request, for a route that reads its body.
+func (p *Parameters) GetRequest() *http.Request { return p.request }
+
 // GetText prefers a path parameter to a query parameter.
 func (p *Parameters) GetText(name string) string {
 	if value := p.request.PathValue(name); value != "" {

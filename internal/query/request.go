@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/platform/readbudget"
@@ -122,6 +123,9 @@ func (r *Request) Fork() Request {
 	forked.RequestMemory, forked.Decoder = RequestMemory{account: r.account}, shape.Decoder{}
 	return forked
 }
+
+// GetErasures returns the erasures, for a read of spans from outside the shards.
+func (r *Request) GetErasures() *erasure.Set { return r.handler.erasures.GetSet(r.State.Erasures, 0) }
 
 // RecordProgress restarts the request's timeout.
 func (r *Request) RecordProgress() { r.timer.Reset(readTimeout) }

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -37,7 +38,8 @@ func (s *Service) runRelease(ctx context.Context) {
 
 func (s *Service) trimSpareFiles() {
 	maxAge := maxSpareAge
-	if s.checkCopySpace(s.store.GetStoredBytes()/spareMarginDivisor, false) != nil {
+	isErasing := s.config.Catalog.GetState().Erasures.GetWrittenBefore() == math.MaxInt64
+	if isErasing || s.checkCopySpace(s.store.GetStoredBytes()/spareMarginDivisor, false) != nil {
 		maxAge = 0
 	}
 	s.store.TrimSpareFiles(maxAge)
@@ -92,6 +94,10 @@ func (s *Service) releaseFile(state *state.State, file epochlog.File) error {
 				return err
 			}
 		}
+	}
+	// A reused file can end with its earlier content, and would pass that on to each of its later epochs.
+	if file.Kind == epochlog.LogFile && state.Settings.GetEpochStart(file.Epoch) < state.Erasures.GetWrittenBefore() {
+		return s.store.RemoveFile(file)
 	}
 	if file.Kind == epochlog.LogFile && s.config.ReleaseLog != nil {
 		return s.config.ReleaseLog(s.store, file)

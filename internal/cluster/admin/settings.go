@@ -46,3 +46,9 @@ func (c *Client) ChangeMasking(ctx context.Context, change control.MaskingChange
 	_, err := c.config.ExecuteOperation(ctx, control.Operation{ChangeMasking: &change})
 	return err
 }
+
+// AddErasure commits erasure, of which the leader sets the number and the times.
+func (c *Client) AddErasure(ctx context.Context, erasure model.Erasure) error {
+	_, err := c.config.ExecuteOperation(ctx, control.Operation{AddErasure: &erasure})
+	return err
+}

@@ -37,6 +37,8 @@ type Group struct {
 	deletedRowsEnd atomic.Pointer[[]byte]
 	// loadedGeneration is the state generation that machine has loaded, or nil if there is no state.
 	loadedGeneration atomic.Pointer[uint32]
+	// receivedChunkCount counts the chunks of snapshots that this process has stored.
+	receivedChunkCount atomic.Uint64
 
 	mutex sync.Mutex
 	// leaderLifetime is that of the latest leadership, or nil. leadershipStarted is notified when it is replaced.

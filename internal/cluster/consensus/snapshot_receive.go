@@ -43,6 +43,7 @@ func (r *replica) receiveChunk(chunk *snapshotChunk, message *raftpb.Message, re
 	r.service.writes.PushItems(logWrite{onDurable: func() { reply(nil, nil) }, write: func(batch *Batch) {
 		if chunk.HasAttachedRows {
 			r.group.rowFiles.WriteAttachedRows(batch, chunk.rows)
+			r.group.receivedChunkCount.Add(1)
 		} else {
 			batch.SetRows(raftstore.MakeStatePrefix(r.group.id, generation), chunk.rows)
 		}

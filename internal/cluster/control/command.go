@@ -29,7 +29,8 @@ type CommandHeader struct {
 // IsCommand reports whether o must apply at most once. The other operations are idempotent or name what they replace.
 func (o *Operation) IsCommand() bool {
 	return o.SetDraining != nil || o.RemoveNode != nil || o.DeclareLost != nil || o.SetLimits != nil ||
-		o.ChangeIdentity != nil || o.SetServiceLimit != nil || o.ChangeKeepRule != nil || o.ChangeMasking != nil
+		o.ChangeIdentity != nil || o.SetServiceLimit != nil || o.ChangeKeepRule != nil || o.ChangeMasking != nil ||
+		o.AddErasure != nil
 }
 
 // applyOnce executes o on a cloned state, unless it is a command that has a result already, is past its deadline or

@@ -28,6 +28,8 @@ func (o *Operation) listSubjects() []string {
 		return []string{"keep/" + o.ChangeKeepRule.Name}
 	case o.ChangeMasking != nil:
 		return []string{"masking"}
+	case o.AddErasure != nil:
+		return []string{"erasures"}
 	case o.SetDraining != nil:
 		return ListNodeSubjects(o.SetDraining.Node)
 	case o.RemoveNode != nil:

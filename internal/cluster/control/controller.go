@@ -264,6 +264,7 @@ func (c *Controller) updateState(current *state.State, now time.Duration) {
 	c.updateServiceLimits(current)
 	pruneHistory(current)
 	c.updateKeepRules(current)
+	updateErasures(current)
 	pruneCommandResults(current)
 	c.deleteLeavingMembers(current)
 }

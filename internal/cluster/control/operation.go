@@ -32,6 +32,7 @@ type Operation struct {
 	SetServiceLimit *ServiceLimitChange `cbor:",omitempty"`
 	ChangeKeepRule  *KeepRuleChange     `cbor:",omitempty"`
 	ChangeMasking   *MaskingChange      `cbor:",omitempty"`
+	AddErasure      *model.Erasure      `cbor:",omitempty"`
 	// AddRefusal is sent only by a build of format version 5.
 	AddRefusal *model.TimeRange `cbor:",omitempty"`
 	AddLoss    *model.TimeRange `cbor:",omitempty"`
@@ -73,9 +74,18 @@ func (o *Operation) applyTo(state *state.State, response *OperationResponse) (er
 		return changeKeepRule(state, o.ChangeKeepRule)
 	case o.ChangeMasking != nil:
 		return changeMasking(state, o.ChangeMasking)
+	case o.AddErasure != nil:
+		return addErasure(state, *o.AddErasure)
 	case o.ChangeIdentity != nil:
 		response.Rules, err = changeIdentity(state, o.ChangeIdentity)
 		return err
+	}
+	return o.applyMemberRequest(state, response)
+}
+
+// applyMemberRequest is applyTo for the operations that only a registered process may request.
+func (o *Operation) applyMemberRequest(state *state.State, response *OperationResponse) (err error) {
+	switch {
 	case !state.IsRegistered(o.Caller):
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
 	case o.AddLoss != nil:

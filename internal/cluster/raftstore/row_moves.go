@@ -3,6 +3,8 @@ package raftstore
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -86,4 +88,33 @@ func (f *RowFiles) FinishFiles(batch *Batch) map[uint64]int64 {
 		sizes[file.Number] = file.Size
 	}
 	return sizes
+}
+
+// MeasureFile returns the size that the file with number has on the disk.
+func (f *RowFiles) MeasureFile(number uint64) (int64, error) {
+	info, err := f.store.disk.Stat(f.getPath(number))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// ListFileNumbers returns the files of the group that are on the disk, also those that wait for their removal.
+func (f *RowFiles) ListFileNumbers() (numbers []uint64, _ error) {
+	names, err := f.store.disk.List(f.store.getPath(databaseName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		file := RowFile{Group: f.group}
+		if _, err := fmt.Sscanf(name, "%d-%d", new(GroupID), &file.Number); err == nil && name == file.getName() {
+			numbers = append(numbers, file.Number)
+		}
+	}
+	return numbers, err
+}
+
+// SyncRemovals makes the removal of files durable.
+func (f *RowFiles) SyncRemovals() error {
+	return host.SyncDirectory(f.store.disk, f.store.getPath(databaseName))
 }

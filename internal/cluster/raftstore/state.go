@@ -58,7 +58,7 @@ func FinishApply(batch *Batch, applied Position) {
 	batch.writeDiscardedPrefixes(group, generation)
 }
 
-// DiscardAttachedRows deletes the attached rows whose keys start with prefix, which no command has read or will read.
+// DiscardAttachedRows deletes the attached rows whose keys start with prefix, which no later command will read.
 // Their space is freed some time after the commit.
 func (b *Batch) DiscardAttachedRows(prefix []byte) {
 	b.DeleteEach(prefix, GetPrefixEnd(prefix))

@@ -37,6 +37,7 @@ type Delta struct {
 	ServiceHistory *quota.Snapshot            `cbor:",omitempty"`
 	KeepRules      *model.KeepRules           `cbor:",omitempty"`
 	Masking        *model.Masking             `cbor:",omitempty"`
+	Erasures       *model.Erasures            `cbor:",omitempty"`
 	Archive        *Archive                   `cbor:",omitempty"`
 	Refusals       *refusalChange             `cbor:",omitempty"`
 	Rejections     *Rejections                `cbor:",omitempty"`
@@ -114,6 +115,7 @@ func NewDelta(base, next *State) *Delta {
 		ServiceHistory: diffPointers(base.ServiceHistory, next.ServiceHistory),
 		KeepRules:      diffPointers(base.KeepRules, next.KeepRules),
 		Masking:        diffPointers(base.Masking, next.Masking),
+		Erasures:       diffPointers(base.Erasures, next.Erasures),
 		Archive:        diffPointers(base.Archive, next.Archive),
 		Refusals:       diffRefusals(base.Refusals, next.Refusals),
 		Rejections:     diffValues(base.Rejections, next.Rejections),
@@ -142,7 +144,7 @@ func (d *Delta) omitKnownExtents(base *State) {
 // IsRoutine reports whether d changes nothing in base on which a node must act promptly.
 func (d *Delta) IsRoutine(base *State) bool {
 	return d.Frontier == base.Frontier && d.Refusal == "" && base.Refusal == "" && d.Configuration == nil &&
-		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 && d.KeepRules == nil && d.Masking == nil &&
+		d.MetadataGroup == nil && len(d.ServiceLimits) == 0 && d.KeepRules == nil && d.Masking == nil && d.Erasures == nil &&
 		len(d.Members)+len(d.Streams)+len(d.StreamUpdates)+len(d.Partitions)+len(d.Checkpoints)+len(d.Shards) == 0
 }
 
@@ -198,6 +200,7 @@ func (d *Delta) applyTo(state *State) {
 	state.ServiceHistory = cmp.Or(d.ServiceHistory, state.ServiceHistory)
 	state.KeepRules = cmp.Or(d.KeepRules, state.KeepRules)
 	state.Masking = cmp.Or(d.Masking, state.Masking)
+	state.Erasures = cmp.Or(d.Erasures, state.Erasures)
 	state.Archive = cmp.Or(d.Archive, state.Archive)
 	state.Refusals = d.Refusals.applyTo(state.Refusals)
 	state.Rejections = *cmp.Or(d.Rejections, &state.Rejections)

@@ -41,6 +41,8 @@ type State struct {
 	KeepRules *model.KeepRules
 	// Masking is nil until it is set.
 	Masking *model.Masking
+	// Erasures is nil until the first erasure.
+	Erasures *model.Erasures
 	// Archive is nil until a node has had an archive.
 	Archive *Archive
 	// ExpectedNodeCount is the number of members for which a new cluster waits briefly before it

@@ -95,6 +95,8 @@ type comparison struct {
 	pattern *regexp.Regexp
 	// alternatives is nil, or has every match of pattern.
 	alternatives []string
+	// hashed, unless nil, takes the place of literal, which then has otherType.
+	hashed *hashedLiteral
 }
 
 // compareString requires a literal of stringType.
@@ -109,6 +111,8 @@ func (c *comparison) compareString(text []byte) bool {
 func (c *comparison) compareScalar(actual *value) (isSatisfied, isComparable bool) {
 	var order int
 	switch literal := &c.literal; {
+	case c.hashed != nil:
+		return c.equalsHash(actual), true
 	case min(actual.valueType, literal.valueType) < integerType && actual.valueType != literal.valueType:
 		return false, false
 	case actual.valueType == stringType:
@@ -131,6 +135,9 @@ func (c *comparison) compareScalar(actual *value) (isSatisfied, isComparable boo
 // a negative one.
 func (c *comparison) compareAttribute(anyValue []byte) bool {
 	if len(anyValue) >= 2 && anyValue[0] == wire.TagStringValue && int(int8(anyValue[1])) == len(anyValue)-2 {
+		if c.hashed != nil {
+			return c.equalsHash(new(newString(anyValue[2:])))
+		}
 		return c.literal.valueType == stringType && c.compareString(anyValue[2:])
 	}
 	scalar, arrayFields := decodeAnyValue(anyValue)

@@ -75,6 +75,9 @@ func (f *Filter) MayMatch(mayContain func(Equality) bool) bool {
 
 // mayBeSatisfied passes every equality that can satisfy c to mayContain, if it can list them.
 func (c *comparison) mayBeSatisfied(mayContain func(Equality) bool) (isPossible bool) {
+	if c.hashed != nil {
+		return mayContain(Equality{c.field, c.key, c.hashed.getTerm()})
+	}
 	if c.operator == equal {
 		return mayContain(Equality{c.field, c.key, c.literal.toAny()})
 	}

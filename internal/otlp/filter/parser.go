@@ -50,13 +50,17 @@ type parser struct {
 	text        string
 	current     token
 	comparisons []comparison
+	// literals has the right side of each of comparisons.
+	literals      []token
+	acceptsHashes bool
 }
 
 // Parse returns a *SyntaxError for an invalid filter.
-func Parse(text string) (*Filter, error) {
-	p := &parser{text: text}
-	if len(text) > maxTextSize {
-		return nil, p.newError("it has %d bytes, but the limit is %d", len(text), maxTextSize)
+func Parse(text string) (*Filter, error) { return (&parser{text: text}).parseFilter(maxTextSize) }
+
+func (p *parser) parseFilter(maxSize int) (*Filter, error) {
+	if len(p.text) > maxSize {
+		return nil, p.newError("it has %d bytes, but the limit is %d", len(p.text), maxSize)
 	}
 	p.advance()
 	if !p.acceptToken("{") {
@@ -199,6 +203,10 @@ func (p *parser) parseOperator(c *comparison) error {
 func (p *parser) parseLiteral(c *comparison) error {
 	text := p.current.text
 	lastOperator := greaterOrEqual
+	p.literals = append(p.literals, p.current)
+	if p.parseHash(c) {
+		return nil
+	}
 	switch isString := len(text) > 1 && (text[0] == '"' || text[0] == '`'); {
 	case keywords[c.field] != nil:
 		code := slices.Index(keywords[c.field], text)

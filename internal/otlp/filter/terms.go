@@ -43,6 +43,8 @@ func hashDurationExponent(exponent int) uint64 {
 func (e Equality) GetTerm() (term uint64, hasTerm bool) {
 	var literal value
 	switch typed := e.Value.(type) {
+	case indexTerm:
+		return uint64(typed), true
 	case string:
 		literal = newString([]byte(typed))
 	case int64:

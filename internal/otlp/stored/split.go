@@ -19,6 +19,8 @@ type Trace struct {
 	// ResizeReservation, unless nil, is called before VisitParts enlarges its buffer for parts, and with a newSize of
 	// zero when it returns.
 	ResizeReservation func(oldSize, newSize int) error
+	// GetPartFilter, unless nil, returns nil or a function that replaces each part before it is visited.
+	GetPartFilter func() (func(part []byte) []byte, error)
 }
 
 // normalizers holds values of type *Merger.
@@ -28,9 +30,13 @@ var normalizers = sync.Pool{New: func() any { return new(Merger) }}
 // visit. A part is valid during the call. It is larger only if its one span, or the resource and scope of its spans,
 // leave no choice. Above maxCompactedSize, the length prefixes of its containers are not minimal.
 func (t Trace) VisitParts(maxSize int, visit func(part []byte) error) error {
+	visit, err := t.addPartFilter(visit)
+	if err != nil {
+		return err
+	}
 	input := t.openInput()
 	defer input.releaseReservation()
-	err := input.fillBuffer(1)
+	err = input.fillBuffer(1)
 	if err == nil && input.totalSize <= MaxJoinedSize {
 		normalizer := normalizers.Get().(*Merger)
 		defer normalizers.Put(normalizer)
@@ -44,9 +50,24 @@ func (t Trace) VisitParts(maxSize int, visit func(part []byte) error) error {
 
 // VisitStoredParts is VisitParts without normalization, for a visitor that accepts any encoding, as AppendJSON does.
 func (t Trace) VisitStoredParts(maxSize int, visit func(part []byte) error) error {
+	visit, err := t.addPartFilter(visit)
+	if err != nil {
+		return err
+	}
 	input := t.openInput()
 	defer input.releaseReservation()
 	return input.visitParts(maxSize, visit)
+}
+
+func (t Trace) addPartFilter(visit func(part []byte) error) (func(part []byte) error, error) {
+	if t.GetPartFilter == nil {
+		return visit, nil
+	}
+	filterPart, err := t.GetPartFilter()
+	if filterPart == nil {
+		return visit, err
+	}
+	return func(part []byte) error { return visit(filterPart(part)) }, err
 }
 
 func (t Trace) openInput() *traceInput {

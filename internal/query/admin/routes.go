@@ -1,4 +1,5 @@
-// Package admin serves the routes that show and change the cluster: its status, settings, nodes, limits and keep rules.
+// Package admin serves the routes that show and change the cluster: its status, settings, nodes, limits, keep
+// rules and erasures.
 //
 // A command is validated here and committed by package metadata, and fails with 409 if its base version is outdated.
 // The status asks the metadata leader, or without one pings the members itself. The diagnosis files turn the result
@@ -33,6 +34,7 @@ type Commands interface {
 	SetServiceLimit(ctx context.Context, change control.ServiceLimitChange) error
 	ChangeKeepRule(ctx context.Context, change control.KeepRuleChange) error
 	ChangeMasking(ctx context.Context, change control.MaskingChange) error
+	AddErasure(ctx context.Context, erasure model.Erasure) error
 	SetDraining(ctx context.Context, node model.NodeID, isDraining bool) error
 	RemoveNode(ctx context.Context, node model.NodeID) error
 	DeclareLost(ctx context.Context, nodes []model.NodeID) error
@@ -53,6 +55,7 @@ type Config struct {
 	Transport *transport.Transport
 	// GetDiskShortage returns state.NodeStatus.DiskShortage of this node.
 	GetDiskShortage func() string
+	GetDiskReport   func() (*DiskReport, error)
 }
 
 // server serves the status and the commands.
@@ -73,6 +76,9 @@ func RegisterRoutes(handler *query.Handler, config Config) {
 	})
 	s := &server{config: config, handler: handler}
 	fetchStateMethod.Handle(config.Transport, s.handleFetchState)
+	getDiskReportMethod.Handle(config.Transport, func(context.Context, *transport.Empty) (*DiskReport, error) {
+		return config.GetDiskReport()
+	})
 	handler.HandleRoute("GET /api/v1/status", s.serveStatus)
 	handler.HandleRoute("PATCH /api/v1/config", adaptCommand(s.changeConfig))
 	handler.HandleRoute("POST /api/v1/cluster", s.createCluster)
@@ -80,8 +86,13 @@ func RegisterRoutes(handler *query.Handler, config Config) {
 	handler.HandleRoute("POST /api/v1/services/limit", adaptCommand(s.changeServiceLimit))
 	handler.HandleRoute("POST /api/v1/keep/rules", adaptCommand(s.addKeepRule))
 	handler.HandleRoute("DELETE /api/v1/keep/rules/{name}", adaptCommand(s.removeKeepRule))
+	handler.HandleRoute("POST /api/v1/erasures", adaptCommand(s.addErasure))
 	router := query.ReadRouter[reader]{Handler: handler, NewReader: newReader}
 	router.HandleJSON("GET /api/v1/config", (*reader).getConfig)
+	router.HandleJSON("POST /api/v1/erasures/preview", (*reader).previewErasure)
+	router.HandleJSON("GET /api/v1/erasures", func(r *reader, ctx context.Context) (any, error) {
+		return s.listErasures(ctx, r.State), nil
+	})
 	router.HandleJSON("GET /api/v1/services", (*reader).getServices)
 	router.HandleJSON("GET /api/v1/keep/rules", (*reader).getKeepRules)
 }

@@ -230,6 +230,40 @@ paths:
           description: The pin is durable. A trace that is not stored yet is stored without a further request.
           content: {application/json: {schema: {$ref: "#/components/schemas/Pin"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures:
+    get:
+      operationId: listErasures
+      summary: List the erasures, and ask every node whether its disk still has their spans.
+      responses:
+        "200":
+          description: The erasures, in the order of their creation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ErasureList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addErasure
+      summary: Remove the attributes, events and status messages of the selected traces that have arrived so far.
+      description: Without the base version the answer is 428, and has a value for that header.
+      parameters: [$ref: "#/components/parameters/base_version"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ErasureRequest"}}}
+      responses:
+        "200":
+          description: The new erasure, which reads already apply.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/erasures/preview:
+    post:
+      operationId: previewErasure
+      summary: List the stored traces that an erasure would select, and change nothing.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ErasureRequest"}}}
+      responses:
+        "200":
+          description: The newest 1,000 matches.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ErasurePreview"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/keep/rules:
     get:
       operationId: listKeepRules
@@ -1108,6 +1142,36 @@ components:
         window_start: {$ref: "#/components/schemas/Time"}
         state: {type: string, enum: [open, recoverable, stored]}
         late_span_count: {type: integer}
+    ErasureRequest:
+      type: object
+      description: It has exactly one of its properties.
+      properties:
+        trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        where: {type: string, description: A filter with only the operator =., example: '{ span.user.id = "u_7" }'}
+    ErasurePreview:
+      type: object
+      required: [traces, has_more, not_erased]
+      properties:
+        traces: {$ref: "#/components/schemas/SearchResult/properties/traces"}
+        has_more: {type: boolean}
+        not_erased: {type: array, items: {type: string}}
+    Erasure:
+      type: object
+      required: [id, time, trace_ids, where, complete, waiting_for]
+      properties:
+        id: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+        trace_ids: {type: array, items: {$ref: "#/components/schemas/ID"}}
+        where: {type: string, description: The filter with a question mark for each value.}
+        complete: {type: boolean, description: No member's disk has the erased spans.}
+        waiting_for: {type: array, items: {type: string}}
+    ErasureList:
+      type: object
+      required: [complete, erasures, not_erased]
+      properties:
+        complete: {type: boolean, description: Every erasure is complete.}
+        erasures: {type: array, items: {$ref: "#/components/schemas/Erasure"}}
+        not_erased: {type: array, items: {type: string}, description: What no erasure reaches.}
     KeepRuleRequest:
       type: object
       required: [name, where]

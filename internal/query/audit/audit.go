@@ -30,7 +30,7 @@ const (
 // recorded, so a new route cannot be missed.
 var spanlessRoutes = []string{
 	"GET /api/v1/openapi.yaml", "GET /api/v1/status", "GET /api/v1/config", "GET /api/v1/stats", "GET /api/v1/buckets",
-	"GET /api/v1/services", "GET /api/v1/keep/rules", "GET /tempo/api/echo",
+	"GET /api/v1/services", "GET /api/v1/keep/rules", "GET /api/v1/erasures", "GET /tempo/api/echo",
 	// Scrapes would outnumber all other lines.
 	"GET /metrics/traffic", "GET /metrics/changes",
 }

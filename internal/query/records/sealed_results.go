@@ -19,7 +19,8 @@ func ComputeIfChanged[Result any](
 	if !r.State.AllowsFormat(model.FormatVersion6) || !summary.IsSealed(model.TimeRange{To: buckets.To}) {
 		return compute()
 	}
-	// Only expiry and declared losses change sealed buckets.
-	key = append([]any{buckets, summary.ExpiredBefore, summary.lossyRanges, r.State.Losses}, key...)
+	// Only expiry, declared losses and erasures change sealed buckets.
+	key = append(key, buckets, summary.ExpiredBefore, summary.lossyRanges, r.State.Losses,
+		r.State.Erasures.GetLastNumber())
 	return query.ComputeOnce(&r.Request, key, compute)
 }

@@ -64,6 +64,16 @@ func locateWindows(
 
 // ReadWindow returns the earliest window that locateWindows finds, or nil if there is none.
 func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange) (*Window, error) {
+	window, err := readUnerasedWindow(ctx, r, id, starts)
+	if window != nil {
+		window.Spans = r.GetErasures().FilterTrace(window.Start, window.Spans)
+	}
+	return window, err
+}
+
+func readUnerasedWindow(
+	ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange,
+) (*Window, error) {
 	locations, err := locateWindows(ctx, r, id, starts)
 	if err != nil || len(locations.Windows) == 0 {
 		return nil, err
@@ -96,6 +106,9 @@ func ReadLateSpans(
 		late, covered, err := locateLateSpans(ctx, r, id, arrivals, maxLag)
 		if err == nil && len(late.Positions) > 0 {
 			spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, late.Positions, late.SpanCount, true})
+			if err == nil {
+				spans, err = filterLateSpans(ctx, r, id, r.State.Settings.GetEpochStart(late.Positions[0].Epoch), spans)
+			}
 		}
 		if !errors.Is(err, assembly.ErrReleased) {
 			return spans, covered, err

@@ -82,8 +82,9 @@ func VisitTraces(
 	return query.ScanShards(ctx, r, query.UnorderedScan, source, nil)
 }
 
-func (r *reader) describeTraces(ctx context.Context, traces []model.TraceKey) ([]api.FoundTrace, error) {
-	memberships, err := FindMemberships(ctx, &r.Request, traces, nil)
+// DescribeTraces returns those of traces that have not expired.
+func DescribeTraces(ctx context.Context, r *query.Request, traces []model.TraceKey) ([]api.FoundTrace, error) {
+	memberships, err := FindMemberships(ctx, r, traces, nil)
 	if err == nil {
 		err = r.RetainMemory(ctx, len(memberships)*query.RecordMemory)
 	}
@@ -91,9 +92,9 @@ func (r *reader) describeTraces(ctx context.Context, traces []model.TraceKey) ([
 		return nil, err
 	}
 	found := make([]api.FoundTrace, len(memberships))
-	return found, VisitTraces(ctx, &r.Request, memberships, func(index int, trace stored.Trace) error {
+	return found, VisitTraces(ctx, r, memberships, func(index int, trace stored.Trace) error {
 		key := memberships[index].Member.Trace
-		outline, err := ReadOutline(&r.Request, trace)
+		outline, err := ReadOutline(r, trace)
 		found[index] = api.FoundTrace{
 			TraceID: key.ID, Role: getRole(memberships[index]), WindowStart: key.Start.UTC(),
 			RootService: outline.Root.Service, RootName: outline.Root.Name, SpanCount: outline.SpanCount,

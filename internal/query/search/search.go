@@ -44,7 +44,7 @@ func (r *reader) getSearchResult(ctx context.Context) (any, error) {
 	}
 	var result api.SearchResult
 	traces, result.Next = records.CutPage(traces, limit)
-	result.Traces, err = r.describeTraces(ctx, traces)
+	result.Traces, err = DescribeTraces(ctx, &r.Request, traces)
 	return result, err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 	"flowdedup/internal/platform/model"
@@ -67,6 +68,7 @@ type Service struct {
 	// One search and one fetch run at a time, which bounds their memory and leaves the archive to clients.
 	searchSlot, fetchSlot                     *semaphore.Weighted
 	lookupCount, overBudgetCount, memberCount prometheus.Counter
+	erasures                                  erasure.Cache
 }
 
 // New registers the metrics.

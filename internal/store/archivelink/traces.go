@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
@@ -26,9 +27,9 @@ type target struct {
 	model.TraceKey
 	window *assembly.Window
 	// remaining has the positions that are not stored yet.
-	remaining []model.Position
-	location  registry.Location
-	isLost    bool
+	remaining        []model.Position
+	location         registry.Location
+	isLost, isErased bool
 }
 
 // storeTargets stores the windows of the links, and sets locations for those that have all their spans. No group has
@@ -116,8 +117,14 @@ func (s *storer) storePart(ctx context.Context, t *target, fetched stream.Fetche
 		s.merger.Reset()
 	}
 	data, err := s.merger.MergeFragments(fetched.Fragments)
+	if err == nil && isFirst {
+		t.isErased, err = s.isErased(ctx, t, data, len(fetched.Fragments))
+	}
 	if err != nil {
 		return err
+	}
+	if t.isErased {
+		data = erasure.RemoveContent(data)
 	}
 	t.remaining, t.isLost = t.remaining[len(fetched.Fragments):], t.isLost || fetched.IsLost
 	isLast := len(t.remaining) == 0

@@ -9,6 +9,7 @@ import (
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/model"
 )
 
@@ -26,8 +27,9 @@ var ErrExpired = errors.New("the record expired during the read")
 // Client calls the leaders of the shards. Every read is linearizable, and every method retries
 // until its context ends. It is safe for concurrent use.
 type Client struct {
-	view   state.View
-	shards []*consensus.Client
+	view     state.View
+	shards   []*consensus.Client
+	erasures erasure.Cache
 }
 
 // NewClient returns a client for the cluster that view, which must already be valid, describes.

@@ -45,6 +45,10 @@ func (s *Snapshot) visitRepresentative(header *Header, visit func(part []byte) e
 
 // openTrace returns a trace that reads location in parts.
 func (s *Snapshot) openTrace(location Location) stored.Trace {
+	return s.erasures.FilterTrace(location.start, s.openUnerasedTrace(location))
+}
+
+func (s *Snapshot) openUnerasedTrace(location Location) stored.Trace {
 	return stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 		data, totalSize := s.readPart(location, offset)
 		return data, totalSize, s.err

@@ -6,7 +6,8 @@
 //
 // Invariants:
 //   - The reports of a partition are applied once and in order, so counts are exact.
-//   - A record's representative and a member's content are written once. A group only grows.
+//   - A record's representative and a member's content are written once, and only an erasure replaces them. A group
+//     only grows.
 //   - All unfinished work is a Task in a replicated queue or a batch of first records, so a new leader needs nothing
 //     from the old one. Progress.Cursor is at most the Anchor of every task, and never decreases.
 //   - Applying a command again, however much later, has no further effect.

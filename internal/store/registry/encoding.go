@@ -37,6 +37,7 @@ const (
 	searchSegmentCommand
 	admitMatchesCommand
 	nameTrafficCommand
+	eraseCommand
 	commandKindEnd
 )
 

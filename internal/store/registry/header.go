@@ -34,7 +34,8 @@ func appendHeader(data key, header *Header) []byte {
 
 // readHeader reads the result of appendHeader, which has no Shape.
 func (d *decoder) readHeader() (header Header) {
-	header.Representative, header.location, header.shapeLocation = d.readTrace(), d.readLocation(), d.readLocation()
+	header.Representative = d.readTrace()
+	header.location, header.shapeLocation = d.readTraceLocation(header.Representative.Start), d.readLocation()
 	header.StoredAt, header.IsComplete = d.readFlaggedTime(0)
 	header.FirstSeen, header.IsTruncated = d.readFlaggedTime(0)
 	header.SpanCount, header.MemberCount = int(d.readVarint()), int(d.readVarint())

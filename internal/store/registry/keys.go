@@ -46,6 +46,7 @@ const (
 	pinnedLateTable     table = 'L'
 	ruleCountsTable     table = 'R'
 	ruleSecondTable     table = 'Q'
+	relocationTable     table = 'M'
 	trafficTable        table = 'T'
 )
 

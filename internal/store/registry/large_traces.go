@@ -58,7 +58,8 @@ func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
 	if start.Offset > totalSize {
 		return nil
 	}
-	return &tracePart{Data: data, TotalSize: totalSize, Copy: appendLocation(nil, whole)}
+	present := s.resolveLocations([]Location{whole})[0]
+	return &tracePart{Data: data, TotalSize: totalSize, Copy: appendLocation(nil, present)}
 }
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index
@@ -116,13 +117,22 @@ func (c *Client) openMember(ctx context.Context, record RecordKey, index int, in
 		}
 		return c.openTrace(ctx, c.getShard(record), members[0], nil), nil
 	})
-	return stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
+	member := stored.Trace{ResizeReservation: NewSpanReservation(ctx)}
+	member.ReadAt = func(offset int) ([]byte, int, error) {
 		trace, err := openOnce()
 		if err != nil {
 			return nil, 0, err
 		}
 		return trace.ReadAt(offset)
-	}}
+	}
+	member.GetPartFilter = func() (func([]byte) []byte, error) {
+		trace, err := openOnce()
+		if err != nil || trace.GetPartFilter == nil {
+			return nil, err
+		}
+		return trace.GetPartFilter()
+	}
+	return member
 }
 
 // openTrace returns a trace that is read on demand, under ctx, if inlinePart is empty.
@@ -133,7 +143,7 @@ func (c *Client) openTrace(
 		return stored.Trace{Data: inlinePart}
 	}
 	var previousCopy []byte
-	return stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: func(offset int) ([]byte, int, error) {
+	readAt := func(offset int) ([]byte, int, error) {
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
 		if part == nil {
 			return nil, 0, cmp.Or(err, ErrExpired)
@@ -146,5 +156,7 @@ func (c *Client) openTrace(
 			recordProgress()
 		}
 		return part.Data, part.TotalSize, nil
-	}}
+	}
+	erasures := c.erasures.GetSet(c.view.GetState().Erasures, 0)
+	return erasures.FilterTrace(trace.Start, stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: readAt})
 }

@@ -102,6 +102,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 		result = applyBody(m, body, m.nameTraffic)
 	case pinCommand:
 		result = applyBody(m, body, m.pinTrace)
+	case eraseCommand:
+		result = applyBody(m, body, m.applyErasure)
 	case pinLateCommand:
 		result = applyBody(m, body, m.pinLateSpans)
 	}

@@ -84,7 +84,9 @@ func (s *Snapshot) readDataList(locations []Location) [][]byte {
 }
 
 // readPart returns up to maxInlineTraceSize bytes of the data of location from start on, and the size of all data.
+// It applies no erasure, which the stored.Trace that reads the parts must do.
 func (s *Snapshot) readPart(location Location, start int) (part []byte, totalSize int) {
+	location = s.resolveLocations([]Location{location})[0]
 	part = s.readData([]Location{location}, start, maxInlineTraceSize)[0]
 	if !location.isCompact {
 		return part, location.size
@@ -93,6 +95,7 @@ func (s *Snapshot) readPart(location Location, start int) (part []byte, totalSiz
 }
 
 // readData returns up to maxSize bytes of the data of each of locations, from start on. A compact trace is whole.
+// With a maxSize of math.MaxInt, a trace lacks what the erasures have yet to remove from the shard.
 func (s *Snapshot) readData(locations []Location, start, maxSize int) [][]byte {
 	var expander otlp.Expander
 	results := make([][]byte, len(locations))
@@ -115,6 +118,7 @@ type storedData struct {
 // readStoredData is readData without expanding compact traces.
 func (s *Snapshot) readStoredData(locations []Location, start, maxSize int) []storedData {
 	var referenceRead, dataRead packRead
+	locations = s.resolveLocations(locations)
 	references, results := make([]decoder, len(locations)), make([]storedData, len(locations))
 	for index, location := range locations {
 		references[index].data = make([]byte, location.referencesSize)
@@ -131,6 +135,12 @@ func (s *Snapshot) readStoredData(locations []Location, start, maxSize int) []st
 		s.recordError(references[index].err)
 	}
 	s.copyRanges(dataRead)
+	if s.erasures != nil && maxSize == math.MaxInt {
+		var expander otlp.Expander
+		for index := range results {
+			s.eraseContent(&expander, s.erasures, locations[index].start, &results[index])
+		}
+	}
 	return results
 }
 
@@ -158,7 +168,7 @@ func (s *Snapshot) copyParts(parts []blockPart, block []byte) {
 func (s *Snapshot) ListLinkTargets(locations []Location, targetLimit int) (lists [][]model.TraceID) {
 	var read packRead
 	encoded := make([][]byte, 0, len(locations))
-	for _, location := range locations {
+	for _, location := range s.resolveLocations(locations) {
 		encoded = append(encoded, make([]byte, location.linkCount*idSize))
 		read.addRange(location.pack, location.offset, encoded[len(encoded)-1])
 		if targetLimit -= location.linkCount; targetLimit <= 0 {

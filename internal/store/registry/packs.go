@@ -39,6 +39,10 @@ type Location struct {
 	offset, linkCount, referencesSize, size int
 	// A compact trace has referencesSize bytes in place of the references and the data, and size is an upper bound.
 	isCompact bool
+	// isErased is true for a result of Snapshot.resolveLocations from which an erasure has removed the content.
+	isErased bool
+	// start is the time at which a trace opened, and zero for a shape. It is set when the trace's row is decoded.
+	start model.Time
 }
 
 func (l Location) getReferencesOffset() int { return l.offset + l.linkCount*idSize }
@@ -68,6 +72,13 @@ func (d *decoder) readLocation() Location {
 		location.referencesSize, location.isCompact = int(d.readVarint()), location.pack.time&compactFlag != 0
 		location.pack.time &^= referencesFlag | compactFlag
 	}
+	return location
+}
+
+// readTraceLocation is readLocation for a trace that opened at start.
+func (d *decoder) readTraceLocation(start model.Time) Location {
+	location := d.readLocation()
+	location.start = start
 	return location
 }
 
@@ -108,7 +119,8 @@ func (t *StoredTraces) UnmarshalBinary(data []byte) error {
 }
 
 func (d *decoder) readStoredTrace() StoredTrace {
-	return StoredTrace{TraceKey: d.readTrace(), Location: d.readLocation()}
+	trace := d.readTrace()
+	return StoredTrace{TraceKey: trace, Location: d.readTraceLocation(trace.Start)}
 }
 
 func (t StoredTraces) listKeys() []model.TraceKey {

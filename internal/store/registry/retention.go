@@ -53,6 +53,9 @@ func (m *machine) expireBuckets(before model.Time) commandResult {
 		// The groups of retained buckets may share the traces of the preceding lookback.
 		sharedFrom := before.Add(-m.settings.Lookback)
 		m.batch.DeleteAttachedRows(newKey(blockTable), newKey(blockTable).addTime(sharedFrom))
+		if m.State.Erasure.Version > 0 {
+			m.batch.DeleteRange(newKey(relocationTable), newKey(relocationTable).addTime(sharedFrom))
+		}
 		m.batch.DeleteRange(newKey(lateMarkTable), newKey(lateMarkTable).addTime(sharedFrom))
 	}
 	return commandResult{HasMore: m.sweepAdditions() >= maxSweptMembers}

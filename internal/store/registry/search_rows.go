@@ -39,15 +39,13 @@ func (s *Shard) CommitSearchSegment(ctx context.Context, segment SearchSegment, 
 	for index, page := range pages {
 		blocks.addContent(segment.getPageID(index), page)
 	}
-	if err := s.proposeBlocks(ctx, blocks.full); err != nil {
-		return err
-	}
-	s.writtenBytes.Add(int64(blocks.current.GetSize()))
-	_, err := s.proposeOwnCommand(ctx, blocks.current, encodeCommand(searchSegmentCommand, segment))
-	return err
+	return s.proposeWithBlocks(ctx, blocks, encodeCommand(searchSegmentCommand, segment))
 }
 
 func (m *machine) addSearchSegment(segment SearchSegment) commandResult {
+	if rejection := m.checkPackTime(segment.PackTime); rejection != "" {
+		return commandResult{Rejection: rejection}
+	}
 	if rowKey := newKey(searchTable).addInteger(segment.First); !m.hasRow(rowKey) {
 		m.batch.Set(rowKey, codec.Encode(&segment))
 	}

@@ -47,6 +47,7 @@ func New(config Config) *Service {
 	}
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
 	handleMethod(s, t, queryTrafficMethod, (*Shard).queryTraffic)
+	handleMethod(s, t, pinLatePartMethod, (*Shard).storeLatePart)
 	handleMethod(s, t, findContainersMethod, (*Shard).findContainers)
 	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
 	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).findTraces)
@@ -67,6 +68,7 @@ func New(config Config) *Service {
 	handleUnqueuedRead(s, t, getRuleCountsMethod, (*Snapshot).getRuleCounts)
 	handleUnqueuedRead(s, t, listKeptMethod, (*Snapshot).listKeptTraces)
 	handleRead(s, t, listTrafficMethod, (*Snapshot).listTraffic)
+	handleRead(s, t, hasErasedWindowMethod, (*Snapshot).hasErasedWindow)
 	handleRead(s, t, listLatePartsMethod, (*Snapshot).listLateParts)
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(newCollector(s))

@@ -10,6 +10,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/notify"
 )
@@ -31,6 +32,7 @@ type Shard struct {
 	openedAt time.Time
 	// writtenBytes is the size of what this node's Writers have proposed.
 	writtenBytes atomic.Int64
+	erasures     erasure.Cache
 	shapeIndex   publishedIndex
 }
 
@@ -58,6 +60,7 @@ func (s *Shard) WaitUntil(ctx context.Context, isReady func(*ShardState) bool) e
 func (s *Shard) Read(read func(*Snapshot)) error {
 	return s.group.ReadLocal(func(reader *consensus.Reader) error {
 		snapshot := s.machine.newSnapshot(reader)
+		snapshot.erasures = s.erasures.GetSet(s.view.GetState().Erasures, snapshot.State.Erasure.Number)
 		read(snapshot)
 		return snapshot.err
 	})
@@ -114,6 +117,16 @@ func (s *Shard) proposeBlocks(ctx context.Context, entries []consensus.AttachedR
 		})
 	}
 	return proposals.Wait()
+}
+
+// proposeWithBlocks proposes blocks, and command with the last of them.
+func (s *Shard) proposeWithBlocks(ctx context.Context, blocks blockBuffer, command []byte) error {
+	if err := s.proposeBlocks(ctx, blocks.full); err != nil {
+		return err
+	}
+	s.writtenBytes.Add(int64(blocks.current.GetSize()))
+	_, err := s.proposeOwnCommand(ctx, blocks.current, command)
+	return err
 }
 
 func checkRejection(result commandResult, err error) (commandResult, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
@@ -20,6 +21,8 @@ type Snapshot struct {
 	reader  *consensus.Reader
 	err     error
 	cache   snapshotCache
+	// erasures has those that the shard has not finished. It is nil in the state machine.
+	erasures *erasure.Set
 	// largeReads is notified once, when rowCount reaches minLargeReadRows.
 	largeReads notify.Signal
 	rowCount   int

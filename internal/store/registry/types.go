@@ -240,6 +240,7 @@ type ShardState struct {
 	ExportCursor uint64
 	// ExportedRanges has additions after ExportCursor that the export has passed too.
 	ExportedRanges SequenceRanges `cbor:",omitempty"`
+	Erasure        ErasureState   `cbor:",omitzero"`
 	// ExportSkips is nil until an export has run.
 	ExportSkips *state.ExportSkips `cbor:",omitempty"`
 }

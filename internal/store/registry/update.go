@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 
 	"flowdedup/internal/platform/model"
@@ -94,7 +95,7 @@ func (m *machine) applyUpdate(version int, rows []byte, body update) commandResu
 		rejection := fmt.Sprintf("link version is %d, expected %d", body.Links.Version, m.State.LinkVersion)
 		return commandResult{Rejection: rejection}
 	}
-	if rejection := m.checkKeptBuckets(&body); rejection != "" {
+	if rejection := cmp.Or(m.checkKeptBuckets(&body), m.checkLinkedPacks(body.Links)); rejection != "" {
 		return commandResult{Rejection: rejection}
 	}
 	if body.Merge != nil && !m.acceptMergePart(body.Merge, len(body.Segments) > 0) {

@@ -72,6 +72,12 @@ func appendVersion3Placement(row []byte, trace StoredTrace, isRepresentative boo
 	return appendLocation(row, trace.Location)
 }
 
+// readVersion3Placement sets the fields of p that appendVersion3Placement has encoded.
+func (d *decoder) readVersion3Placement(p *placement) {
+	p.Member.Trace.Start, p.IsRepresentative = d.readFlaggedTime(0)
+	p.StoredAt, p.location = model.Time(d.readVarint()), d.readTraceLocation(p.Member.Trace.Start)
+}
+
 // readVersion3Placements is LookupTraces for the rows of the index table.
 func (s *Snapshot) readVersion3Placements(ids []model.TraceID) []Placements {
 	results := make([]Placements, len(ids))
@@ -84,8 +90,7 @@ func (s *Snapshot) readVersion3Placements(ids []model.TraceID) []Placements {
 		p.Member.Trace.ID, p.Member.Record = ids[index], (&decoder{data: rowKey[1+idSize:]}).readRecord()
 		packed := decoder{data: row}
 		for packed.hasMore() && p.Member.Record.Bucket >= s.State.ExpiredBefore {
-			p.Member.Trace.Start, p.IsRepresentative = packed.readFlaggedTime(0)
-			p.StoredAt, p.location = model.Time(packed.readVarint()), packed.readLocation()
+			packed.readVersion3Placement(&p)
 			results[index] = append(results[index], p)
 		}
 		s.recordError(packed.err)

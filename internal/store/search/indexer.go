@@ -53,7 +53,10 @@ func indexSegment(
 	ctx context.Context, shard *registry.Shard, builder *pageBuilder, first uint64, recent *RecentTerms,
 ) error {
 	segment := registry.SearchSegment{First: first, End: first + segmentLength}
-	err := shard.Read(func(snapshot *registry.Snapshot) { segment.Starts = addTerms(builder, snapshot, first, recent) })
+	// An erasure finds its traces through the index.
+	err := shard.ReadUnerased(ctx, func(snapshot *registry.Snapshot) {
+		segment.Starts = addTerms(builder, snapshot, first, recent)
+	})
 	if err != nil {
 		return err
 	}

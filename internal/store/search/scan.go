@@ -33,6 +33,8 @@ type scan struct {
 	// matches has the newest ones so far, the newest first.
 	matches   []model.TraceKey
 	batchSize int
+	// visitCandidates, unless nil, gets the traces that the index selects, and none is evaluated.
+	visitCandidates func([]model.TraceKey)
 }
 
 func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
@@ -41,14 +43,29 @@ func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
 		return page{Error: err.Error()}
 	}
 	s := &scan{Snapshot: snapshot, Query: request.Query, filter: parsed, set: filter.NewSet(parsed)}
+	end := s.scanFrom(request.End)
+	return page{Matches: s.matches, End: end}
+}
+
+// VisitCandidates passes the traces that opened before the time before, and may match parsed, to visit. It scans one
+// page, from the newest addition if end is zero. It returns the next end, or zero after the last page.
+func VisitCandidates(
+	snapshot *registry.Snapshot, parsed *filter.Filter, before model.Time, end uint64, visit func([]model.TraceKey),
+) uint64 {
+	query := Query{Before: model.TraceKey{Start: before}}
+	return (&scan{Snapshot: snapshot, Query: query, filter: parsed, visitCandidates: visit}).scanFrom(end)
+}
+
+// scanFrom takes pageRequest.End, and returns page.End.
+func (s *scan) scanFrom(end uint64) uint64 {
 	s.terms, s.batchSize = map[filter.Equality]term{}, firstBatchSize
-	parsed.MayMatch(func(equality filter.Equality) bool {
+	s.filter.MayMatch(func(equality filter.Equality) bool {
 		if hash, hasTerm := equality.GetTerm(); hasTerm {
 			s.terms[equality] = term(hash)
 		}
 		return true
 	})
-	end, indexedEnd := cmp.Or(request.End, snapshot.State.NextSequence), findFirstUnindexed(snapshot)
+	end, indexedEnd := cmp.Or(end, s.State.NextSequence), findFirstUnindexed(s.Snapshot)
 	for end > 0 {
 		if end > indexedEnd {
 			first := (end - 1) / segmentLength * segmentLength
@@ -61,7 +78,7 @@ func scanPage(snapshot *registry.Snapshot, request pageRequest) (result page) {
 			break
 		}
 	}
-	return page{Matches: s.matches, End: end}
+	return end
 }
 
 // scanSegments scans some segments before end, and returns the end of those that remain.
@@ -124,6 +141,10 @@ func (s *scan) scanTraces(traces []model.TraceKey, groups uint64) {
 		if groups>>(index/groupLength)&1 != 0 && trace.Start != 0 && s.Includes(trace) {
 			candidates = append(candidates, trace)
 		}
+	}
+	if s.visitCandidates != nil {
+		s.visitCandidates(candidates)
+		return
 	}
 	slices.SortFunc(candidates, CompareNewestFirst)
 	for len(candidates) > 0 && s.Includes(candidates[0]) {

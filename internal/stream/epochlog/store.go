@@ -121,13 +121,9 @@ func (s *Store) ListFiles() ([]File, error) {
 	names, err := s.disk.List(s.directory)
 	files := make([]File, 0, len(names))
 	for _, name := range names {
-		base, kind, _ := strings.Cut(name, ".")
-		streamText, epochText, _ := strings.Cut(base, "-")
-		stream, streamErr := strconv.ParseUint(streamText, 10, 32)
-		epoch, epochErr := strconv.ParseInt(epochText, 10, 64)
-		if streamErr == nil && epochErr == nil {
-			files = append(files, File{Key{model.StreamID(stream), model.Epoch(epoch)}, FileKind(kind)})
-			delete(unlisted, files[len(files)-1])
+		if file, isValid := ParseFileName(name); isValid {
+			files = append(files, file)
+			delete(unlisted, file)
 		}
 	}
 	for file := range unlisted {
@@ -136,6 +132,15 @@ func (s *Store) ListFiles() ([]File, error) {
 		}
 	}
 	return files, err
+}
+
+// ParseFileName takes the name of a file in a store's directory.
+func ParseFileName(name string) (_ File, isValid bool) {
+	base, kind, _ := strings.Cut(name, ".")
+	streamText, epochText, _ := strings.Cut(base, "-")
+	stream, streamErr := strconv.ParseUint(streamText, 10, 32)
+	epoch, epochErr := strconv.ParseInt(epochText, 10, 64)
+	return File{Key{model.StreamID(stream), model.Epoch(epoch)}, FileKind(kind)}, streamErr == nil && epochErr == nil
 }
 
 // GetFileSize returns the size of file, or 0 if it cannot be determined.

@@ -46,6 +46,10 @@ func (g *Group) discardRows(prefixes [][]byte) {
 }
 
 func (g *Group) rewriteRowFiles(prefixes [][]byte) error {
+	if err := g.rewriting.Acquire(g.service.lifetime, 1); err != nil {
+		return err
+	}
+	defer g.rewriting.Release(1)
 	discarded, err := g.listRowsByFile(prefixes, func([]byte, uint64) bool { return true })
 	if err != nil || len(discarded) == 0 {
 		return err
@@ -59,9 +63,9 @@ func (g *Group) rewriteRowFiles(prefixes [][]byte) error {
 	}); err != nil {
 		return err
 	}
+	isDiscarded := newPrefixMatcher(prefixes)
 	retained, err := g.listRowsByFile([][]byte{nil}, func(key []byte, fileNumber uint64) bool {
-		return isSelected[fileNumber] &&
-			!slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
+		return isSelected[fileNumber] && !isDiscarded(key)
 	})
 	if err != nil {
 		return err
@@ -77,6 +81,15 @@ func (g *Group) rewriteRowFiles(prefixes [][]byte) error {
 		err = cmp.Or(err, fileError)
 	}
 	return err
+}
+
+// newPrefixMatcher returns a test for the keys that have one of prefixes, none of which starts with another.
+func newPrefixMatcher(prefixes [][]byte) func(key []byte) bool {
+	prefixes = slices.SortedFunc(slices.Values(prefixes), bytes.Compare)
+	return func(key []byte) bool {
+		index, isEqual := slices.BinarySearchFunc(prefixes, key, bytes.Compare)
+		return isEqual || index > 0 && bytes.HasPrefix(key, prefixes[index-1])
+	}
 }
 
 // listRowsByFile returns the rows that have one of prefixes and satisfy isSelected, by file number.
@@ -115,9 +128,13 @@ func (g *Group) moveRows(file fileRows) error {
 		for size := 0; size < moveBatchSize && len(copies) < len(remaining); {
 			row := remaining[len(copies)]
 			value, err := values.ReadValue(row.location)
+			if errors.Is(err, raftstore.ErrRowUnreadable) {
+				value, err = g.RecoverRow(g.service.lifetime, row.key, row.location, err)
+			}
 			if err != nil {
 				return err
 			}
+			g.service.config.Gate.WaitForTransfer(g.service.lifetime, int64(len(value)))
 			copies, size = append(copies, raftstore.AttachedRows{}), size+len(value)
 			copies[len(copies)-1].AddRow(row.key, value)
 		}

@@ -6,6 +6,7 @@
 // store, so that damage is found while another copy exists (scrub.go).
 //
 // Expiry deletes whole files. Discarded rows are freed by moving the other rows of their file (deletion.go).
+// A purge does that for every file that has anything but live rows (purge.go).
 //
 // All writes go through the store's log writer, in order with the entries. The tests of package consensus cover this
 // package, because its behaviour involves several replicas.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"flowdedup/internal/cluster/raftstore"
 	"flowdedup/internal/cluster/transport"
@@ -89,11 +90,14 @@ type Group struct {
 	writtenRepairs *workqueue.Queue[rowRepair]
 	damage         damageSet
 	repairBackoff  repairBackoff
+	// rewriting is held while rows are moved out of files.
+	rewriting *semaphore.Weighted
 }
 
 // AddGroup must be called once for each group.
 func (s *Service) AddGroup(config GroupConfig) *Group {
 	g := &Group{service: s, config: config, files: s.config.Store.GetRowFiles(config.ID)}
+	g.rewriting = semaphore.NewWeighted(1)
 	g.fileRemovals = workqueue.New(s.config.Workers, g.files.RemoveFiles)
 	g.discards = workqueue.New(s.config.Workers, g.discardRows)
 	g.writtenRepairs = workqueue.New(s.config.Workers, g.verifyRepairs)

@@ -1,0 +1,137 @@
+// Package erasure decides which traces the cluster's erasures select, and removes their content.
+//
+// An erasure is in the metadata, so every reader can apply it at once. The readers of stored traces (package registry)
+// and of logs (package recovery) pass each trace through Set.FilterTrace. Package eraser later rewrites the stored
+// ones through the same filter.
+package erasure
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/otlp/stored"
+	"flowdedup/internal/otlp/wire"
+	"flowdedup/internal/platform/model"
+)
+
+// maxPartSize limits the spans of a large trace that are in memory at a time.
+const maxPartSize = 1 << 20
+
+var errDecided = errors.New("the remaining parts do not matter")
+
+// Set holds erasures in the form that selects traces. It is immutable. A nil pointer selects none.
+type Set struct {
+	// times has the Time of the latest erasure of each ID.
+	times  map[model.TraceID]model.Time
+	groups []filterGroup
+	// latestTime and latestFilterTime are the highest Time of any erasure, and of one with a filter.
+	latestTime, latestFilterTime model.Time
+}
+
+// filterGroup has up to filter.MaxSetSize filters, in ascending order of their times.
+type filterGroup struct {
+	filters *filter.Set
+	times   []model.Time
+}
+
+// NewSet takes erasures in ascending order of Time. It returns nil if there are none.
+func NewSet(erasures []*model.Erasure) *Set {
+	if len(erasures) == 0 {
+		return nil
+	}
+	s := &Set{times: map[model.TraceID]model.Time{}, latestTime: erasures[len(erasures)-1].Time}
+	var filters []*filter.Filter
+	var times []model.Time
+	for _, e := range erasures {
+		for _, id := range e.TraceIDs {
+			s.times[id] = e.Time
+		}
+		if e.Filter != "" {
+			parsed, err := filter.ParseConcealed(e.Filter)
+			if err != nil {
+				panic(fmt.Sprintf("the filter of erasure %d is no result of filter.Conceal: %v", e.Number, err))
+			}
+			filters, times, s.latestFilterTime = append(filters, parsed), append(times, e.Time), e.Time
+		}
+	}
+	for chunk := range slices.Chunk(filters, filter.MaxSetSize) {
+		s.groups, times = append(s.groups, filterGroup{filter.NewSet(chunk...), times[:len(chunk)]}), times[len(chunk):]
+	}
+	return s
+}
+
+// MaySelect is false if no trace that opened at start is erased.
+func (s *Set) MaySelect(start model.Time) bool { return s != nil && start < s.latestTime }
+
+// MayMatchFilter is MaySelect for the erasures that have a filter.
+func (s *Set) MayMatchFilter(start model.Time) bool { return s != nil && start < s.latestFilterTime }
+
+// SelectsPart reports whether part, a TracesData with spans of one trace that opened at start, proves it erased.
+func (s *Set) SelectsPart(start model.Time, part []byte) bool {
+	spans := wire.NewSpanIterator(part)
+	if !s.MaySelect(start) || !spans.ReadSpan() {
+		return false
+	}
+	var id model.TraceID
+	copy(id[:], wire.FindLastValue(spans.GetSpan(), wire.TagTraceID))
+	return start < s.times[id] || slices.ContainsFunc(s.groups, func(group filterGroup) bool {
+		earlierCount, _ := slices.BinarySearch(group.times, start+1)
+		return earlierCount < len(group.times) && group.filters.MatchTraces(part)>>earlierCount != 0
+	})
+}
+
+// SelectsTrace reports whether trace, which opened at start, is erased.
+func (s *Set) SelectsTrace(start model.Time, trace stored.Trace) (isSelected bool, _ error) {
+	if !s.MaySelect(start) {
+		return false, nil
+	}
+	err := trace.VisitStoredParts(maxPartSize, func(part []byte) error {
+		if isSelected = s.SelectsPart(start, part); isSelected || !s.MayMatchFilter(start) {
+			return errDecided
+		}
+		return nil
+	})
+	if errors.Is(err, errDecided) {
+		return isSelected, nil
+	}
+	return false, err
+}
+
+// FilterTrace returns a trace whose parts lack what s erases. Its ReadAt and its Data stay as they are.
+func (s *Set) FilterTrace(start model.Time, trace stored.Trace) stored.Trace {
+	if unfiltered := trace; s.MaySelect(start) {
+		trace.GetPartFilter = func() (func([]byte) []byte, error) {
+			if isSelected, err := s.SelectsTrace(start, unfiltered); !isSelected {
+				return nil, err
+			}
+			return RemoveContent, nil
+		}
+	}
+	return trace
+}
+
+// Cache holds the last Set that it has built. The zero value is empty. It is safe for concurrent use.
+type Cache struct{ last atomic.Pointer[cachedSet] }
+
+type cachedSet struct {
+	erasures    *model.Erasures
+	afterNumber uint64
+	set         *Set
+}
+
+// GetSet returns the Set of those of erasures whose numbers exceed afterNumber.
+func (c *Cache) GetSet(erasures *model.Erasures, afterNumber uint64) *Set {
+	if erasures.GetLastNumber() <= afterNumber {
+		return nil
+	}
+	last := c.last.Load()
+	if last == nil || last.erasures != erasures || last.afterNumber != afterNumber {
+		isEarlier := func(e *model.Erasure) bool { return e.Number <= afterNumber }
+		last = &cachedSet{erasures, afterNumber, NewSet(slices.DeleteFunc(slices.Clone(erasures.List), isEarlier))}
+		c.last.Store(last)
+	}
+	return last.set
+}

@@ -1,0 +1,41 @@
+package eraser
+
+import (
+	"cmp"
+	"slices"
+)
+
+type extent struct{ start, end int }
+
+// extentSet is a union of ranges. Its memory is proportional to the most gaps that it has had.
+type extentSet struct {
+	extents []extent
+	// mergedCount is the length of extents after the last merge.
+	mergedCount int
+}
+
+func (s *extentSet) addExtent(start, end int) {
+	s.extents = append(s.extents, extent{start, end})
+	if len(s.extents) > 2*s.mergedCount {
+		s.mergeExtents()
+	}
+}
+
+func (s *extentSet) mergeExtents() {
+	slices.SortFunc(s.extents, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
+	merged := s.extents[:1]
+	for _, next := range s.extents[1:] {
+		if last := &merged[len(merged)-1]; next.start <= last.end {
+			last.end = max(last.end, next.end)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	s.extents, s.mergedCount = slices.Clone(merged), len(merged)
+}
+
+// findEnd returns the end of the last range, and whether an offset from zero to there is in none. s must not be empty.
+func (s *extentSet) findEnd() (end int, hasGap bool) {
+	s.mergeExtents()
+	return s.extents[len(s.extents)-1].end, len(s.extents) > 1 || s.extents[0].start > 0
+}

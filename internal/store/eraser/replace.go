@@ -1,0 +1,214 @@
+package eraser
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"flowdedup/internal/otlp/erasure"
+	"flowdedup/internal/otlp/filter"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/registry"
+	"flowdedup/internal/store/search"
+)
+
+const (
+	// maxLocationCount bounds the locations that one scan collects, apart from those of its first pack.
+	maxLocationCount = 1 << 19
+	batchSize        = 1024
+	callTimeout      = time.Minute
+)
+
+// pass finds the packs that some erasures must replace.
+type pass struct {
+	shard  *registry.Shard
+	client *registry.Client
+	// erasures is set by selectPacks.
+	erasures *erasure.Set
+	// frozenBefore is above the time of every pack that can have erased spans.
+	frozenBefore model.Time
+	// packs has each frozen pack of traces, by its original ID.
+	packs map[registry.PackID]*pack
+}
+
+// pack describes the traces that refer to one pack.
+type pack struct {
+	referenceCount int
+	needsReplacing bool
+	// present is the pack that has them now, and extents their ranges in it.
+	present registry.PackID
+	extents extentSet
+}
+
+// replacePacks finishes due, in ascending order, on the leader of shard. It updates progress, which is the shard's.
+func replacePacks(
+	ctx context.Context, shard *registry.Shard, client *registry.Client,
+	progress *registry.ErasureState, due []*model.Erasure,
+) (packCount int, _ error) {
+	last := due[len(due)-1]
+	progress.FrozenBefore = max(progress.FrozenBefore, last.WrittenBefore)
+	if err := shard.UpdateErasure(ctx, progress); err != nil {
+		return 0, err
+	}
+	p := &pass{shard: shard, client: client, frozenBefore: progress.FrozenBefore, packs: map[registry.PackID]*pack{}}
+	if err := p.selectPacks(ctx, due); err != nil {
+		return 0, err
+	}
+	maps.DeleteFunc(p.packs, func(_ registry.PackID, found *pack) bool { return !found.needsReplacing })
+	for packCount = len(p.packs); len(p.packs) > 0; {
+		batch, err := p.takeLocations(ctx)
+		for index := 0; index < len(batch) && err == nil; index++ {
+			err = shard.ReplacePack(ctx, progress, batch[index], p.erasures)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	next := *progress
+	next.Number = last.Number
+	if err := shard.UpdateErasure(ctx, &next); err != nil {
+		return 0, err
+	}
+	*progress = next
+	return packCount, nil
+}
+
+// selectPacks fills p.packs. A pack needs replacing if it has erased spans, or bytes to which nothing refers. Those may
+// be erased spans of an expired group, which no search finds.
+func (p *pass) selectPacks(ctx context.Context, due []*model.Erasure) error {
+	var lateParts []registry.Location
+	var lateIDs []model.TraceID
+	err := p.shard.VisitReferences(ctx, func(page *registry.References) {
+		for index, location := range slices.Concat(page.Traces, page.LateParts) {
+			p.addReference(location, page.Present[index])
+		}
+		lateParts, lateIDs = append(lateParts, page.LateParts...), append(lateIDs, page.LateIDs...)
+	})
+	if err == nil {
+		p.erasures, err = p.buildSet(ctx, due, slices.Compact(lateIDs))
+	}
+	for index := 0; index < len(due) && err == nil; index++ {
+		err = p.checkErasure(ctx, due[index])
+	}
+	if err == nil {
+		err = readBatches(ctx, p.shard, lateParts, p.checkLocations)
+	}
+	if err != nil {
+		return err
+	}
+	return readBatches(ctx, p.shard, slices.SortedFunc(maps.Values(p.packs), compareTimes), checkExtents)
+}
+
+// buildSet returns due, and an erasure of those of lateIDs whose windows a filter has matched, in any shard.
+func (p *pass) buildSet(ctx context.Context, due []*model.Erasure, lateIDs []model.TraceID) (*erasure.Set, error) {
+	ofLateSpans := &model.Erasure{Time: due[len(due)-1].Time}
+	if slices.ContainsFunc(due, func(e *model.Erasure) bool { return e.Filter != "" }) {
+		for _, id := range lateIDs {
+			callContext, cancel := context.WithTimeout(ctx, callTimeout)
+			isErased, err := p.client.HasErasedWindow(callContext, id)
+			cancel()
+			if err != nil {
+				return nil, err
+			}
+			if isErased {
+				ofLateSpans.TraceIDs = append(ofLateSpans.TraceIDs, id)
+			}
+		}
+	}
+	return erasure.NewSet(append(slices.Clip(due), ofLateSpans)), nil
+}
+
+// readBatches calls read with a new snapshot for each batch of items.
+func readBatches[Item any](
+	ctx context.Context, shard *registry.Shard, items []Item, read func(*registry.Snapshot, []Item),
+) error {
+	for batch := range slices.Chunk(items, batchSize) {
+		if err := shard.ReadUnerased(ctx, func(snapshot *registry.Snapshot) { read(snapshot, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkExtents(snapshot *registry.Snapshot, packs []*pack) {
+	for _, found := range packs {
+		end, hasGap := found.extents.findEnd()
+		found.needsReplacing = found.needsReplacing || hasGap || snapshot.HasBytesAt(found.present, end)
+	}
+}
+
+func compareTimes(a, b *pack) int { return cmp.Compare(a.present.GetTime(), b.present.GetTime()) }
+
+func (p *pass) addReference(original, present registry.Location) {
+	id := original.GetPack()
+	if id.GetTime() >= p.frozenBefore {
+		return
+	}
+	found := p.packs[id]
+	if found == nil {
+		found = &pack{present: present.GetPack()}
+		p.packs[id] = found
+	}
+	found.referenceCount++
+	found.extents.addExtent(present.GetExtent())
+}
+
+// checkErasure finds the traces of e through the trace index and the search index.
+func (p *pass) checkErasure(ctx context.Context, e *model.Erasure) error {
+	if e.Filter == "" {
+		return readBatches(ctx, p.shard, e.TraceIDs, func(snapshot *registry.Snapshot, ids []model.TraceID) {
+			p.checkCopies(snapshot, snapshot.LookupTraces(ids))
+		})
+	}
+	parsed, err := filter.ParseConcealed(e.Filter)
+	for end, isFirst := uint64(0), true; err == nil && (isFirst || end > 0); isFirst = false {
+		err = p.shard.ReadUnerased(ctx, func(snapshot *registry.Snapshot) {
+			end = search.VisitCandidates(snapshot, parsed, e.Time, end, func(traces []model.TraceKey) {
+				p.checkCopies(snapshot, snapshot.LookupWindows(traces))
+			})
+		})
+	}
+	return err
+}
+
+func (p *pass) checkCopies(snapshot *registry.Snapshot, traces []registry.Placements) {
+	for _, placements := range traces {
+		p.checkLocations(snapshot, placements.ListLocations())
+	}
+}
+
+func (p *pass) checkLocations(snapshot *registry.Snapshot, locations []registry.Location) {
+	for _, location := range locations {
+		if found := p.packs[location.GetPack()]; found != nil && !found.needsReplacing {
+			found.needsReplacing = snapshot.HasErasedContent(location, p.erasures)
+		}
+	}
+}
+
+// takeLocations removes some of p.packs, and returns the distinct locations of each in ascending order.
+func (p *pass) takeLocations(ctx context.Context) (batch [][]registry.Location, _ error) {
+	byPack, count := map[registry.PackID][]registry.Location{}, 0
+	for id, found := range p.packs {
+		if count += found.referenceCount; count > maxLocationCount && len(byPack) > 0 {
+			break
+		}
+		byPack[id] = make([]registry.Location, 0, found.referenceCount)
+		delete(p.packs, id)
+	}
+	err := p.shard.VisitReferences(ctx, func(page *registry.References) {
+		for _, location := range slices.Concat(page.Traces, page.LateParts) {
+			if locations, isTaken := byPack[location.GetPack()]; isTaken {
+				byPack[location.GetPack()] = append(locations, location)
+			}
+		}
+	})
+	for _, locations := range byPack {
+		slices.SortFunc(locations, registry.Location.CompareOffsets)
+		if len(locations) > 0 { // Otherwise its groups have expired since the first scan.
+			batch = append(batch, slices.Compact(locations))
+		}
+	}
+	return batch, err
+}

@@ -1,0 +1,55 @@
+# Masking in the nodes, and erasure
+
+## Masking
+
+The full pass of the masker takes about 600 ns a span, a third of a node's time. The limit was 10%.
+
+| Option | Result |
+|---|---|
+| `MaskRequest` on every request | About 600 ns a span (journal/frames.md) |
+| Decode the record that is about to be logged, and check it | One hook for OTLP and frames, but it decodes and decompresses everything again. Not built. |
+| Check the record that the scan or the frame's decoder still has in memory | Chosen. It is the agent's checker, with its results for a dictionary's entries shared among the workers instead of behind a mutex. |
+| Trust a flag in the frame | It would save the check for agents, but the cluster's exempt keys would then not be the only ones. |
+
+Only a request with a card number is masked and scanned again. With the setting off, the cost is two calls a request.
+
+## Erasure
+
+### Problem
+
+Span content is in the logs, in reused log files, in packs whose blocks mix traces and share templates and resources, in the copies of blocks that repair and crashes leave in
+row files, and in the archive. Pinned late spans were in Pebble, whose files cannot be purged on request. Headers and lists are immutable and hold locations.
+
+### Reads
+
+An erasure is an entry in the metadata, with IDs or a filter of keyed hashes. A shard applies the erasures that it has not finished in `readStoredData`, and recovery applies all of them.
+Resolving a filter to IDs at the start was rejected: repeats in the logs and the archive cannot be listed, and one service can have millions of stored traces.
+
+### Rewriting
+
+| Option | Result |
+|---|---|
+| Write the pack again with zeros, at the same offsets | It needs the pack's layout, and a count of the references to each shared template and resource. |
+| Rewrite headers and lists | It changes immutable segments, which merges and leased snapshots read. |
+| Copy the referenced traces through the read filter and the ordinary writer, and add a relocation table | Chosen. Entries and resources that only erased traces used are simply not copied. |
+| Filter in the materializer too, to shorten the wait | A second place for each form of trace. Instead the rewriting waits until nothing can store such a trace any more. Only traces from the archive, which can come a day later, are filtered as they are stored. |
+
+The wait has two steps. After the first, no log has the spans. A pack's time can be later than its traces, so the second waits until every pack that was written by then is frozen.
+
+### Files
+
+A rejected command, a replaced log entry and a repair all leave bytes that no leader knows of. So each replica marks the packs that its own state refers to, and rewrites each row file that
+is larger than its live rows. It remembers that only in memory, which makes an old disk no special case, at the price of one scan of the headers after each restart while an erasure exists.
+**A new kind of pack must be added to `VisitReferences`, or that purge deletes it.**
+
+### What failed
+
+- Late spans were first matched only by themselves. The first black-box test had the user's ID only on the root, as real traces do, and the late span kept its e-mail address. A relocation now records that its trace was erased.
+- The indexer read through the filter, so the search index could lack the terms by which the erasure later looks for a trace. It now reads unerased.
+- The first copy held a snapshot during its proposals, which on a full disk would have kept expiry from freeing the space that they waited for.
+- The removal of a row file was not synced, and the file came back after a simulated power cut.
+
+### Limits
+
+A location with references to shared resources gives only an upper bound of its end. Unreferenced bytes directly after it can therefore go unnoticed, unless the pack is replaced for another reason. Such bytes
+are traces of groups that have expired, in packs of format 5 or with large traces. Finding them exactly would read every block of the week.
