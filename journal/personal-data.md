@@ -53,3 +53,8 @@ is larger than its live rows. It remembers that only in memory, which makes an o
 
 A location with references to shared resources gives only an upper bound of its end. Unreferenced bytes directly after it can therefore go unnoticed, unless the pack is replaced for another reason. Such bytes
 are traces of groups that have expired, in packs of format 5 or with large traces. Finding them exactly would read every block of the week.
+
+### Faults
+
+`experiments/erasure/faults_test.go.txt` (copy it into `test/`) erases 24 customers on four nodes, beside a verified load with links, while nodes are killed, paused, wiped and rolled back.
+No answer and no file had a planted value afterwards, and the verifier found no violation. The machine was busy.
