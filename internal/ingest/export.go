@@ -20,6 +20,7 @@ import (
 	"flowdedup/internal/otlp/wire"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/prefetch"
 	"flowdedup/internal/stream"
 )
 
@@ -308,6 +309,9 @@ func (e *export) scanOTLP(batch *summary.Batch) (result otlp.ScanResult, err err
 			return result, err
 		}
 		defer e.memory.Free(request)
+	} else if !e.isJSON {
+		// Another core may have read the request, and the scan would miss the cache at each span in turn.
+		prefetch.LoadBytes(request, min(len(request), maxPooledRequestSize))
 	}
 	if e.isJSON {
 		if err := e.transcodeJSON(request); err != nil {
