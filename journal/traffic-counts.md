@@ -1,5 +1,7 @@
 # Counting traffic exactly
 
+This is the first design. [Numbers from the shards](traffic-numbers.md) have replaced its keys and its reads of names.
+
 ## Problem
 
 Each in-window span must count once in the histogram of its operation, through retries and takeovers, for at most 8% of a node's CPU time.

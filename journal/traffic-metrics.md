@@ -1,5 +1,7 @@
 # Storing and serving traffic metrics
 
+This is the first design of the counters and of the scrape's compression. [traffic-numbers.md](traffic-numbers.md) has the present one.
+
 ## Problem
 
 The [reports](traffic-counts.md) have about 17 bytes for each series that a node has seen in an interval. Three replicas must sum them exactly once, in bounded memory,

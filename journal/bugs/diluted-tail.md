@@ -8,4 +8,4 @@ passes the test for surges: in the range, or in the newest bucket against all ea
 baseline had only 72 s. A rise at any percentile now takes precedence over a fall at a lower one, which a noisy baseline produces. The list is ordered
 by added time, because by traces a busy flow with a slight shift came first.
 
-Test: `TestRecentSlowTracesAreFoundInALongRange`. The [trial](../checks/alerts.md) has the real deploy.
+Test: `TestRecentSlowTracesAreFoundInALongRange`.

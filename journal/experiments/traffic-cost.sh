@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the cost of traffic metrics (journal/traffic-counts.md) on 32 cores.
+# Measures the cost of traffic metrics (journal/traffic-numbers.md) on 32 cores.
 # Usage: traffic-cost.sh build, in each checkout; then traffic-cost.sh run OLD_CHECKOUT NEW_CHECKOUT
 set -u
 if [ "$1" = build ]; then

@@ -50,7 +50,7 @@ type phrase struct {
 func newPhrase(text string) *phrase { return &phrase{text: []byte(text)} }
 
 // textEncoder produces text, or a gzip stream of it. A line of a scrape is two phrases and a number, so its writer
-// knows the repetitions. Searching for them would double the CPU time of a scrape (journal/traffic-counts.md).
+// knows the repetitions. Searching for them would double the CPU time of a scrape (journal/traffic-numbers.md).
 type textEncoder struct {
 	isCompressed bool
 	// text and compressed are the output since the last takeOutput, before which the text had takenSize bytes.
