@@ -62,6 +62,7 @@ hide that overload. The limiter also stops a node for 0.4 s after any burst of 0
 
 A third run at 531,000 spans/s collapsed under all four faults, with exports of 11 to 23 s, and its restarts did not finish. It was the first full load on a new virtual machine, whose saturated throughput was half of
 that in the later runs. I suspect the host's page faults, and touched the memory before the later runs. The first calibration was also too low, because 100 concurrent requests limited it.
+Two restarts that also waited for `status --wait` ran on a busier machine, where 1,250,000 spans/s took 98% of the CPU time. They did not finish in 65 s, had exports of 12 and 17 s, and show nothing about 70%.
 An earlier version of the limiter could leave a restarted node without a limit.
 
 ## A cluster that refuses

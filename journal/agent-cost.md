@@ -45,3 +45,20 @@ At 90,000 spans/s, the first and the last gave 166,000 and 204,000, with a p99 o
 
 The live heap is under 3 MB. The rest is pages of the executable, which the kernel maps 64 kB at a time: 12 MB are the runtime's tables. Unmapped pages stay in the
 page cache until the host needs them, so most of the gain is in the accounting. A second binary would miss the target too.
+
+## With the Go SDK, and saturated
+
+A request costs about 300 µs whatever its size, on a virtual machine whose caches are cold at each wake-up. `strace` shows two wake-ups and two writes, which is the floor, and five reads and
+four polls. A stopped timer can add a wake-up. No function of the agent has over 2% of its own. At 512 spans, zstd is 17%, the scan 8% and system calls 23%.
+
+| Saturated, with captured spans | Share |
+|---|---|
+| zstd; the scan; masking | 21%; 21%; 11% |
+| Reading requests, without allocation | 13% |
+| New buffers and their collection | 12% |
+
+The pool kept 8 MiB of free buffers, less than the requests in flight. With 32 MiB, in one run side by side on a busy machine, a captured span took 2,034 ns instead of 2,475, and a generated one
+1,057 instead of 1,211, for 10 and 2 MB more RSS. The next step would be references to repeated literals, which would spare both zstd and masking, but changes the format. It was not built.
+
+A captured span has 46 bytes in an agent's first 45 s, and 44 when saturated, probably because templates are then learned and defined. Unmapping the executable periodically would lower the RSS
+and free no memory, so it was not built. [Benchmarks](../docs/benchmarks.md#the-agent) has the table. Its saturated Collector is omitted, because the script counts only what that has exported.

@@ -250,6 +250,8 @@ Runs of 200 random faults on real processes:
 The stage took 700 to 890 s. Each of twelve planted bugs had two builds, each other test linked its own two, and most tests ran in series, some on one core. A seed's profile is flat, with 20% for
 garbage collection, so seeds are no cheaper. All bugs are now in the same three builds, behind a condition, and all tests take turns on the cores.
 
+With 34 further seeds and eight further bugs, the stage took 228 s on 14 cores of another machine, from an empty build cache, in one run. That is 2,770 CPU-seconds, so the cores are busy 87% of the time.
+
 ## Agents
 
 `-faults agents` is a schedule of its own, so the earlier seeds keep their workloads. Of seeds 1 to 300 at `8418ceaa`, 297 passed.
