@@ -141,7 +141,8 @@ func TestEndlessTemplatesGetAnErrorAndLoseNoSpan(t *testing.T) {
 		answer := agent.PostJSON(harness.BuildTraces(spans...))
 		require.Equal(t, []any{http.StatusOK, "{}"}, []any{answer.StatusCode, answer.Body})
 	}
-	require.Regexp(t, `ERROR.*a node refuses templates.*its quota of \d+ bytes`, localcluster.ReadLogTail(agent.LogFile, 100))
+	log := localcluster.ReadLogTail(agent.LogFile, 100)
+	require.Regexp(t, `ERROR.*a node refuses templates.*its quota of \d+ bytes`, log)
 
 	var traceCount int
 	for _, record := range cluster.ReadSealedRecords(start, cluster.WaitUntilTime(time.Now())) {
