@@ -5,8 +5,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/zeebo/xxh3"
-
 	"flowdedup/internal/platform/model"
 )
 
@@ -68,8 +66,9 @@ type activityTable struct {
 
 // getTableKey hashes id independently of its partition. Every owner must use the same seed.
 func getTableKey(id *model.TraceID, seed uint64) tableKey {
-	hash := xxh3.Hash128Seed(id[:], seed)
-	return tableKey{hash: max(hash.Lo, 1), tag: uint8(hash.Hi)}
+	first, second := id.GetWords()
+	first, second = first^seed, second^seed*seed
+	return tableKey{hash: max(model.HashWords(first, second), 1), tag: uint8(model.HashWords(second, first+1))}
 }
 
 // advanceTime prepares the table for arrivals at or before now.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"flowdedup/internal/assembly/fingerprint"
 	"flowdedup/internal/assembly/traffic"
 	"flowdedup/internal/otlp/summary"
@@ -181,7 +179,8 @@ func (w *workspace) groupTraces(source *cohort, seed uint64) []groupedTrace {
 // findOrAddTrace returns the index in traces of the trace of run.
 func (w *workspace) findOrAddTrace(run summary.Run, seed uint64) int32 {
 	id, startOffset := run.GetTraceID(), uint32(run.GetArrivalOffset())
-	for hash := xxh3.HashSeed(id[:], seed); ; hash++ {
+	first, second := id.GetWords()
+	for hash := model.HashWords(first^seed, second+seed); ; hash++ {
 		slot := &w.traceSlots[hash&uint64(len(w.traceSlots)-1)]
 		if *slot == 0 {
 			w.traces = append(w.traces, groupedTrace{})

@@ -167,11 +167,11 @@ func (b *Batch) encodeSpans(run *[maxRunSize]byte, codes *[maxRunSpans]byte) (of
 				parentNumber = candidate + 1
 			}
 		}
-		if parentNumber == 0 && parentID != 0 {
-			setWord(ids, idCount, parentID)
-			idCount++
-			parentNumber = idCount
-		}
+		// isOuter is 1 for a parent that is neither found nor zero. A branch would be unpredictable.
+		isOuter := int(uint64(parentNumber-1) & (parentID | -parentID) >> 63)
+		setWord(ids, idCount, parentID)
+		idCount += isOuter
+		parentNumber |= idCount & -isOuter
 		codes[index] = byte(spans[index].Class&kindMask)<<parentBits | byte(parentNumber)
 	}
 	run[countsOffset], run[flagsOffset] = byte((idCount-len(spans))<<spanCountBits+len(spans)), version6Flag

@@ -1,12 +1,6 @@
 package summary
 
-import (
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
-
-	"flowdedup/internal/platform/model"
-)
+import "flowdedup/internal/platform/model"
 
 // TimeDigest is a hash of a span's start and end times. A run keeps digestBits of it, and a decoded span has the
 // low bits of its duration above those. With model.EpochRules.HasIgnoreFlags, the highest two bits are those flags.
@@ -22,12 +16,7 @@ const (
 )
 
 // NewTimeDigest returns the digest of two times in Unix nanoseconds.
-func NewTimeDigest(start, end uint64) TimeDigest {
-	var times [16]byte
-	binary.LittleEndian.PutUint64(times[:], start)
-	binary.LittleEndian.PutUint64(times[8:], end)
-	return TimeDigest(xxh3.Hash(times[:]))
-}
+func NewTimeDigest(start, end uint64) TimeDigest { return TimeDigest(model.HashWords(start, end)) }
 
 // GetHash returns the bits that are equal for equal times, under any rules.
 func (d TimeDigest) GetHash() uint64 { return uint64(d &^ ignoreFlags) }

@@ -67,10 +67,9 @@ func EncodeSpanDuration(duration time.Duration) SpanDuration {
 	nanoseconds := int64(duration)
 	// 1233/4096 is just below log10(2), so logarithm is the decimal logarithm or exceeds it by one.
 	logarithm := bits.Len64(uint64(nanoseconds)) * 1233 >> 12
-	if nanoseconds < powersOfTen[logarithm] {
-		logarithm--
-	}
-	exponent := max(logarithm+1-DurationDigits, 0)
+	// Branches would be unpredictable, and the compiler keeps those that select an index.
+	exponent := logarithm + int((nanoseconds-powersOfTen[logarithm])>>63) + 1 - DurationDigits
+	exponent &^= exponent >> (bits.UintSize - 1)
 	unit := uint64(powersOfTen[exponent])
 	code := firstDecimalCode + uint64(exponent)*codesPerDecade + uint64(nanoseconds)/unit
 	return SpanDuration(code<<1 | -(uint64(nanoseconds)%unit)>>63)

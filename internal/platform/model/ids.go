@@ -8,8 +8,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
-
-	"github.com/zeebo/xxh3"
 )
 
 // NodeID is a node's name. It outlives restarts and disk replacements.
@@ -70,7 +68,12 @@ func (f Fingerprint) GetLeadingBits() uint64 { return binary.BigEndian.Uint64(f[
 // GetPartition maps the ID to one of partitionCount partitions. The mapping is part of the epoch
 // index format.
 func (id TraceID) GetPartition(partitionCount int) Partition {
-	return Partition((xxh3.Hash(id[:]) >> 32) * uint64(partitionCount) >> 32)
+	return Partition((HashWords(id.GetWords()) >> 32) * uint64(partitionCount) >> 32)
+}
+
+// GetWords returns the halves of the ID as little-endian integers.
+func (id *TraceID) GetWords() (first, second uint64) {
+	return binary.LittleEndian.Uint64(id[:8]), binary.LittleEndian.Uint64(id[8:])
 }
 
 // GetShard maps the fingerprint to one of shardCount shards. Shards are contiguous ranges, so

@@ -135,6 +135,9 @@ type indexWorkspace struct {
 	sectionEnds []int
 }
 
+// maxPrefetchSize bounds the part of a request's runs that is loaded while those of the previous one are read.
+const maxPrefetchSize = 64 << 10
+
 // indexChunkSize is the size from which consecutive sections get an allocation of their own.
 const indexChunkSize = 256 << 10
 
@@ -204,6 +207,8 @@ func (w *indexWorkspace) partitionRuns(
 	}
 	for ordinal, record := range records {
 		yield()
+		next := records[min(ordinal+1, len(records)-1)].runs
+		prefetch.LoadBytes(next, min(len(next), maxPrefetchSize))
 		for start, run := range (summary.Section{Runs: record.runs, Layout: layout}).IterateRuns() {
 			locations := &w.partitions[run.GetTraceID().GetPartition(partitionCount)]
 			*locations = append(*locations, runLocation{uint32(ordinal), uint32(start), uint32(start + len(run))})
