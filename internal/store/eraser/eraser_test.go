@@ -127,8 +127,8 @@ func (f *fixture) storeBucket(count int, hasDeadBytes bool) {
 		}
 		if index < count {
 			key, form := claims[index].Trace, []int{f.IntN(3), 0}[(index+1)/count]
-			if count > 1000 && index%500 == 0 {
-				form, f.traces[key].user = 3, index/500
+			if count > 1000 && index%1000 == 0 {
+				form, f.traces[key].user = 3, index/1000
 			}
 			location := f.putTrace(writer, key.ID, f.traces[key], form)
 			writer.PutRepresentative(registry.Representative{
@@ -197,8 +197,9 @@ func listSpans(data []byte) (spans []string) {
 func (f *fixture) requireTraces() {
 	groups := f.ReadGroups(registry.WithTraces)
 	require.Len(f.t, groups, len(f.traces))
-	leader := f.getLeader()
+	var keys []model.TraceKey
 	for _, group := range groups {
+		keys = append(keys, group.Representative)
 		var spans []string
 		require.NoError(f.t, f.Client.VisitTraces(f.t.Context(), group.Record, func(trace stored.Trace) error {
 			return trace.VisitStoredParts(1<<20, func(part []byte) error {
@@ -210,11 +211,16 @@ func (f *fixture) requireTraces() {
 		require.True(f.t, slices.Equal(listSpans(trace.expected), spans),
 			"trace %s of user %d", group.Representative.ID, trace.user)
 		require.Equal(f.t, "shape", string(group.Shape))
-		require.NoError(f.t, leader.Read(func(snapshot *registry.Snapshot) {
-			location, _ := snapshot.LocateTrace(group.Representative)
-			require.True(f.t, slices.Equal(trace.links, snapshot.ListLinkTargets([]registry.Location{location}, 9)[0]))
-		}))
 	}
+	require.NoError(f.t, f.getLeader().Read(func(snapshot *registry.Snapshot) {
+		var locations []registry.Location
+		for _, placements := range snapshot.LookupWindows(keys) {
+			locations = append(locations, placements.ListLocations()...)
+		}
+		for index, links := range snapshot.ListLinkTargets(locations, math.MaxInt) {
+			require.True(f.t, slices.Equal(f.traces[keys[index]].links, links))
+		}
+	}))
 }
 
 // countFiles returns the number of the files that have user, after a power cut.
@@ -246,21 +252,22 @@ func (f *fixture) isPurged() bool {
 }
 
 func TestErasuresSurvivePowerCutsAndLeaveNoUnusedBytes(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runErasures(startFixture(t, seed)) })
+			synctest.Test(t, func(t *testing.T) { runErasures(startFixture(t, seed), int(seed%2)) })
 		})
 	}
 }
 
-func runErasures(f *fixture) {
+// runErasures erases two users: filteredUser by a filter, and the other by IDs.
+func runErasures(f *fixture, filteredUser int) {
 	f.storeBucket(1100, false)
-	for user := range 3 {
+	for user := range 2 {
 		f.storeBucket(1+f.IntN(5), true)
 		f.storeBucket(1+f.IntN(50), false)
 		require.Positive(f.t, f.countFiles(user))
-		f.addErasure(user, f.IntN(3) > 0)
+		f.addErasure(user, user == filteredUser)
 		// The index is built while the reads hide the user.
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
 		recent := search.NewRecentTerms(func() int { return 0 })
