@@ -262,7 +262,7 @@ func TestErasuresSurvivePowerCutsAndLeaveNoUnusedBytes(t *testing.T) {
 
 // runErasures erases two users: filteredUser by a filter, and the other by IDs.
 func runErasures(f *fixture, filteredUser int) {
-	f.storeBucket(1100, false)
+	f.storeBucket(1024, false) // These fill one segment of the search index.
 	for user := range 2 {
 		f.storeBucket(1+f.IntN(5), true)
 		f.storeBucket(1+f.IntN(50), false)
