@@ -30,6 +30,21 @@ The floor is one cache miss for each span, one name read for each label of the c
 | A counter | 128 bytes, a slot and a binding | 40 bytes, with the bits above 16 in a sparse table |
 | Compressing a scrape | gzip at its fastest level | The writer emits DEFLATE's matches, since a line is two known phrases and a number. 243,000 operations take 1.0 CPU-seconds instead of 1.9, and 75 MB instead of 43 (busy machine, five scrapes each). |
 
+## Result
+
+`experiments/traffic-cost.sh` ran eight clusters side by side on an idle machine: c820769a and 7bac8b5a, each with and without the counting, at 500,000 spans/s of the
+default load and 160,000 of the target profile with 40,000 flows. There was no scrape. Of three runs, the first timed out, and **the verification of the others did not end within
+the script's timeout.** The figures are ns a span with the counting, minus those without it.
+
+| Two runs | Seconds 15 to 55 | 55 to 135 | Share of the latter | Added peak RSS, MB |
+|---|---|---|---|---|
+| Default, before | 627, 623 | 300, 283 | 22% | 783, 784 |
+| Default, now | 419, 329 | 216, 170 | 15% | 414, 386 |
+| Target, before | 817, 665 | 378, 374 | 10% | 560, 535 |
+| Target, now | 670, 633 | 197, 243 | 6% | 288, 289 |
+
+**The limit of 8% is still missed on the default load.** Its acknowledgement p99 fell from 143 and 159 ms to 63 and 65, as without the counting.
+
 ## Rejected
 
 | Option | Why |
