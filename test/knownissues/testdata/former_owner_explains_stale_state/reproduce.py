@@ -7,6 +7,7 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."
 from reads_cluster import *
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 
 FLOW_COUNT = 16
 
@@ -34,7 +35,8 @@ def reproduce(is_control: bool) -> bool | None:
             return f"{window['status']}, has_late_spans={window['has_late_spans']}"
 
         expected = {"representative, has_late_spans=True": FLOW_COUNT, "repeat, has_late_spans=False": FLOW_COUNT}
-        wait_until(lambda: Counter(explain_trace(trace_id, healthy) for trace_id in representatives + repeats) == expected, 30, "answers")
+        # An explanation waits for assembly, so 32 in a row would outlast the lookback.
+        wait_until(lambda: Counter(executor.map(explain_trace, representatives + repeats, repeat(healthy))) == expected, 30, "answers")
         time.sleep(3)
         responses = [executor.submit(explain_trace, trace_id, faulty) for trace_id in representatives + repeats]
         time.sleep(1)
