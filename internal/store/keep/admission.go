@@ -2,8 +2,9 @@
 //
 // A kept trace must be stored with its whole group, whose cost is unknown until its links are followed. So the matches
 // of keep rules are admitted in batches, each after the groups of the previous one are finished. A round takes the
-// matches before the link cursor, and rejects those that remain after matchRoundTimeout. A bucket's last matches thus
-// delay its sealing by at most two rounds and one batch.
+// matches before the link cursor, and rejects those that remain once it has spent matchRoundTimeout on them. The time
+// that it waits for other work counts only near the deadline of their bucket. A bucket's last matches thus delay its
+// sealing by at most two rounds and one batch.
 package keep
 
 import (
@@ -12,6 +13,7 @@ import (
 	"log/slog"
 	"time"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -24,17 +26,20 @@ const (
 )
 
 // RunAdmission admits or rejects the matches of shard, which this node leads, until an error occurs.
-func RunAdmission(ctx context.Context, shard *registry.Shard, logger *slog.Logger) error {
+func RunAdmission(ctx context.Context, shard *registry.Shard, view state.View, logger *slog.Logger) error {
 	for {
-		var linkCursor model.Time
+		var oldest, linkCursor model.Time
 		err := shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
-			linkCursor = state.LinkCursor
-			return state.QueueHeads[registry.WaitingMatches] < linkCursor
+			oldest, linkCursor = state.QueueHeads[registry.WaitingMatches], state.LinkCursor
+			return oldest < linkCursor
 		})
 		if err != nil {
 			return err
 		}
-		err = admitMatches(ctx, shard, linkCursor)
+		// The round leaves time for the next one, which can have further matches of the same bucket.
+		latestEnd := view.GetState().Settings.GetBucket(oldest).To.Add(state.MaxWindowPlusLag - matchRoundTimeout)
+		current := round{shard: shard, before: linkCursor, remaining: matchRoundTimeout}
+		err = current.admitMatches(ctx, time.Now().Add(max(latestEnd.Sub(view.GetTime()), matchRoundTimeout)))
 		if errors.Is(err, context.DeadlineExceeded) {
 			logger.Warn("matches of keep rules count as over the limit because storing is behind", "before", linkCursor)
 			err = shard.RejectMatches(ctx, linkCursor)
@@ -45,21 +50,29 @@ func RunAdmission(ctx context.Context, shard *registry.Shard, logger *slog.Logge
 	}
 }
 
-// admitMatches runs one round, for the matches with anchors less than before.
-func admitMatches(ctx context.Context, shard *registry.Shard, before model.Time) error {
-	deadline := time.Now().Add(matchRoundTimeout)
+// round admits the matches with anchors less than before.
+type round struct {
+	shard  *registry.Shard
+	before model.Time
+	// remaining is the time that the shard may still spend on those matches.
+	remaining time.Duration
+	// hasMatches is true if one of them waited at the last call of isSettled.
+	hasMatches bool
+}
+
+func (r *round) admitMatches(ctx context.Context, deadline time.Time) error {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	hasMatches, err := waitForGroups(ctx, shard, before)
-	for batchSize := 1; err == nil && hasMatches; {
-		start := time.Now()
-		batchSize, err = shard.AdmitMatches(ctx, before, batchSize)
+	err := r.shard.WaitUntil(ctx, r.isSettled)
+	for batchSize := 1; err == nil && r.hasMatches; {
+		available := r.remaining
+		batchSize, err = r.shard.AdmitMatches(ctx, r.before, batchSize)
 		if err == nil {
-			hasMatches, err = waitForGroups(ctx, shard, before)
+			err = r.waitForGroups(ctx)
 		}
 		// The next batch gets half of the remaining time, because its groups may be larger.
-		factor := min(time.Until(deadline).Seconds()/2/max(time.Since(start), 1).Seconds(), matchGrowthFactor)
-		batchSize = min(max(int(float64(batchSize)*factor), 1), maxBatchSize)
+		factor := min(r.remaining, time.Until(deadline)).Seconds() / 2 / max(available-r.remaining, 1).Seconds()
+		batchSize = min(max(int(float64(batchSize)*min(factor, matchGrowthFactor)), 1), maxBatchSize)
 	}
 	if err != nil && ctx.Err() != nil {
 		return ctx.Err()
@@ -67,14 +80,41 @@ func admitMatches(ctx context.Context, shard *registry.Shard, before model.Time)
 	return err
 }
 
-// waitForGroups waits until the kept traces and the link tasks with anchors less than before are finished, or until no
-// match with such an anchor waits. It reports whether one does.
-func waitForGroups(ctx context.Context, shard *registry.Shard, before model.Time) (hasMatches bool, err error) {
-	err = shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
-		heads := &state.QueueHeads
-		hasMatches = heads[registry.WaitingMatches] < before
-		return !hasMatches || before <= min(heads[registry.KeptClaims], heads[registry.KeptRepresentatives],
-			heads[registry.DirectLinks], heads[registry.IndirectLinks])
-	})
-	return hasMatches, err
+// waitForGroups waits for isSettled, and subtracts the time outside of isPreempted from r.remaining.
+func (r *round) waitForGroups(ctx context.Context) (err error) {
+	for isSettled := false; err == nil && !isSettled; {
+		start := time.Now()
+		limited, cancel := context.WithTimeout(ctx, r.remaining)
+		err = r.shard.WaitUntil(limited, func(state *registry.ShardState) bool {
+			isSettled = r.isSettled(state)
+			return isSettled || r.isPreempted(state)
+		})
+		cancel()
+		r.remaining -= time.Since(start)
+		if err == nil && !isSettled {
+			err = r.shard.WaitUntil(ctx, func(state *registry.ShardState) bool { return !r.isPreempted(state) })
+		}
+	}
+	return err
+}
+
+// isSettled reports whether the groups with anchors less than r.before are finished, or no match of the round waits.
+func (r *round) isSettled(state *registry.ShardState) bool {
+	heads := &state.QueueHeads
+	r.hasMatches = heads[registry.WaitingMatches] < r.before
+	return !r.hasMatches ||
+		r.before <= min(heads[registry.KeptClaims], heads[registry.KeptRepresentatives], getLinkHead(state))
+}
+
+// isPreempted reports whether the admitted traces are stored, and their groups wait for those of later flows.
+func (r *round) isPreempted(state *registry.ShardState) bool {
+	head := getLinkHead(state)
+	return !r.isSettled(state) && r.before <= min(state.QueueHeads[registry.KeptClaims], head) && head < state.LinkCursor
+}
+
+// getLinkHead returns the lowest anchor of the link work that precedes the activation of kept traces.
+func getLinkHead(state *registry.ShardState) model.Time {
+	heads := &state.QueueHeads
+	return min(heads[registry.DirectLinks], heads[registry.IndirectLinks], heads[registry.CompleteRepresentatives],
+		heads[registry.LargeRepresentatives])
 }

@@ -97,6 +97,9 @@ func (f *fixture) reportPartitions(partitions ...model.Partition) {
 					HasExternalParent: t.hasExternalParent,
 				})
 			}
+			if t.ruleMask != 0 && starts.Contains(t.Start) && t.GetKeptShard(registrytest.ShardCount) == shard {
+				report.Matches = append(report.Matches, model.Match{Trace: t.TraceKey, Mask: t.ruleMask})
+			}
 		}
 		time.Sleep(time.Duration(shard) * f.shardDelay)
 		result, err := f.Client.SubmitReport(f.t.Context(), shard, report)

@@ -184,9 +184,8 @@ func TestMatchesCountAsOverTheLimitWhileStoringThemIsBehind(t *testing.T) {
 		f.waitUntilIdle()
 		counts := f.getRuleCounts(0)
 		require.EqualValues(t, 90, counts.Matched)
-		// The first match is kept, and those of the last two rounds of 30 s at most.
-		require.Greater(t, counts.Kept, uint64(1))
-		require.LessOrEqual(t, counts.Kept, uint64(31))
+		// The first match is kept, and those that no round has rejected when its fetch returns.
+		require.InDelta(t, 21, counts.Kept, 3)
 		require.Len(t, f.readKeptGroups("0"), int(counts.Kept))
 	})
 }
@@ -249,4 +248,30 @@ func TestSlowKeptGroupsDelayNoSealBeyondItsDeadline(t *testing.T) {
 		require.Len(t, groups, int(counts.Kept))
 		require.NotEmpty(t, groups)
 	})
+}
+
+// All records are in shard 0. A flow's group takes 45 s, before the first admission or while its trace is fetched.
+// The other matches need no time, and their bucket is not yet due.
+func TestMatchesThatWaitForTheGroupOfAFlowAreKept(t *testing.T) {
+	for _, flowStart := range []model.Time{0, bucket} {
+		synctest.Test(t, func(t *testing.T) {
+			const matchCount = 30
+			var matches []*trace
+			for index := range matchCount {
+				match := newTrace(2+2*index, model.Time(100*index), 0)
+				match.ruleMask = 1
+				matches = append(matches, match)
+			}
+			slowTarget := newTrace(1, flowStart, 0)
+			slowTarget.copyCount = 1
+			p := newPipeline(1, append(matches, newTrace(0, flowStart, 2, 1), slowTarget))
+			p.chunkDelay, p.blockedID = 45*time.Second, matches[0].ID
+			time.AfterFunc(20*time.Second, func() { close(p.unblocked) })
+			f := startFixture(t, 1, p)
+			f.addKeepRules(100)
+			f.reportUntilDeadline(origin)
+			require.True(t, f.isSealed(origin))
+			require.Equal(t, registry.RuleCounts{Matched: matchCount, Kept: matchCount}, f.getRuleCounts(0))
+		})
+	}
 }

@@ -51,6 +51,8 @@ type trace struct {
 	// lateLinks arrive at the first millisecond after the window, and links at linkDelay within it.
 	lateLinks []model.TraceID
 	linkDelay model.Time
+	// ruleMask has the keep rules that reportInterval reports the trace for.
+	ruleMask uint32
 }
 
 func makeID(number int) (id model.TraceID) {

@@ -215,7 +215,9 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("complete", func(ctx context.Context) error { return w.runClaims(ctx, registry.CompleteClaims) })
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
 	startWorker("large", w.runLargeClaims)
-	startWorker("matches", func(ctx context.Context) error { return keep.RunAdmission(ctx, w.shard, w.logger) })
+	startWorker("matches", func(ctx context.Context) error {
+		return keep.RunAdmission(ctx, w.shard, w.config.Metadata, w.logger)
+	})
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
 	if w.config.ArchiveLinks != nil {
