@@ -14,10 +14,10 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// addRandomSpans adds spans of 1 ms to 16 s to n, and their bins to expected.
+// addRandomSpans adds spans of 1 ms to 16 s to n, and their totals to expected.
 func (n *testNode) addRandomSpans(random *rand.Rand, expected map[traffic.Series]Totals) {
 	expectSpan := func(series traffic.Series, duration time.Duration, isFailedCall bool) {
-		var added Totals
+		added := Totals{Seconds: duration.Seconds()}
 		bin, _ := slices.BinarySearch(series.Kind.ListBounds(), duration)
 		added.Bins[traffic.FailedBin] = uint64(encodeFlag(isFailedCall))
 		added.Bins[bin] = 1
@@ -39,14 +39,22 @@ func (n *testNode) addRandomSpans(random *rand.Rand, expected map[traffic.Series
 	}
 }
 
-// sumBins adds the bins of the series that simplify makes equal.
-func sumBins(totals map[traffic.Series]Totals, simplify func(*traffic.Series)) map[traffic.Series]Totals {
-	sums := map[traffic.Series]Totals{}
-	for series, added := range totals {
-		simplify(&series)
-		addToSeries(sums, series, Totals{Bins: added.Bins})
+// requireEqualSums compares the sums of the series that simplify makes equal. Their seconds are rounded.
+func requireEqualSums(t *testing.T, expected, actual map[traffic.Series]Totals, simplify func(*traffic.Series)) {
+	sumTotals := func(totals map[traffic.Series]Totals) map[traffic.Series]Totals {
+		sums := map[traffic.Series]Totals{}
+		for series, added := range totals {
+			simplify(&series)
+			addToSeries(sums, series, added)
+		}
+		return sums
 	}
-	return sums
+	expected, actual = sumTotals(expected), sumTotals(actual)
+	require.Len(t, actual, len(expected))
+	for series, totals := range expected {
+		require.Equal(t, totals.Bins, actual[series].Bins, series)
+		require.InDelta(t, totals.Seconds, actual[series].Seconds, totals.Seconds*1e-4, series)
+	}
 }
 
 func TestTotalsAreExactAndReplicasAgreeAcrossRestarts(t *testing.T) {
@@ -82,7 +90,7 @@ func TestTotalsAreExactAndReplicasAgreeAcrossRestarts(t *testing.T) {
 		}
 		require.Less(t, uint64(len(steady.rows)), steady.end, "expected a checkpoint")
 		require.Equal(t, steady.rows, restarted.rows)
-		require.Equal(t, sumBins(expected, simplify), sumBins(restarted.readTotals(t), simplify))
+		requireEqualSums(t, expected, restarted.readTotals(t), simplify)
 		require.Less(t, steady.size-steady.names.Len(), sizeLimit+8*counterSize)
 		require.Equal(t, sizeLimit == largeSizeLimit, len(previous) == len(expected))
 	}
@@ -145,12 +153,12 @@ func TestOnlyIdleSeriesExpire(t *testing.T) {
 		require.GreaterOrEqual(t, totals[active].Seconds, previous.Seconds)
 		require.Equal(t, minute < 80, totals[idle].Bins[0] > 0, minute)
 	}
-	require.Equal(t, map[traffic.Series]Totals{
-		active:                         {Bins: [15]uint64{90, 9: 1}},
+	requireEqualSums(t, map[traffic.Series]Totals{
+		active:                         {Seconds: 1, Bins: [15]uint64{90, 9: 1}},
 		{Service: "web", Name: "call"}: {Bins: [15]uint64{90}},
-		{Kind: traffic.Edge, Service: "shop", Name: "web"}:         {Bins: [15]uint64{90, 4: 1, traffic.FailedBin: 1}},
+		{Kind: traffic.Edge, Service: "shop", Name: "web"}:         {1, [15]uint64{90, 4: 1, traffic.FailedBin: 1}},
 		{Service: model.OtherServices, Name: traffic.OverflowName}: {Bins: [15]uint64{1}},
-	}, sumBins(totals, func(*traffic.Series) {}))
+	}, totals, func(*traffic.Series) {})
 	require.Equal(t, 4, n.shards[0][0].numbering.Count)
 	n.addSpan(idle.Service, idle.Name, 0)
 	require.EqualValues(t, 1, n.reportSpans()[idle].Bins[0])
