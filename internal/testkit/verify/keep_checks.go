@@ -127,12 +127,23 @@ func (v *verifier) checkRuleCounts(rule *keepRule) {
 	if listedCount > observed.Kept || listedCount < observed.Kept && isRetained {
 		v.violations.addViolation(RuleKeep, "rule %s has kept %d traces, but lists %d", name, observed.Kept, listedCount)
 	}
-	// Only several failures at once may make a rule keep less than its limit.
+	// Only several failures at once, or a bucket near its deadline, may make a rule keep less than its limit.
 	for _, second := range slices.Sorted(maps.Keys(rule.certainPerSecond)) {
 		expected := min(rule.certainPerSecond[second], limit)
-		if v.config.Deadline > 0 && 1000*second >= v.keptFromMs && rule.keptPerSecond[second] < expected {
+		if v.config.Deadline > 0 && 1000*second >= v.keptFromMs && rule.keptPerSecond[second] < expected &&
+			!v.hasWaitedNearDeadline(1000*second) {
 			v.violations.addViolation(RuleKeep, "rule %s has kept %d traces that opened at %s, expected at least %d",
 				name, rule.keptPerSecond[second], formatTime(1000*second), expected)
 		}
 	}
+}
+
+// hasWaitedNearDeadline reports whether a match that opened at startMs can have waited for a quarter of the deadline,
+// while its bucket or an earlier one was unsealed after half of it.
+func (v *verifier) hasWaitedNearDeadline(startMs int64) bool {
+	deadlineMs := v.config.Deadline.Milliseconds()
+	return slices.ContainsFunc(v.listBuckets(), func(bucket *observedBucket) bool {
+		return bucket.startMs <= startMs &&
+			bucket.sealedMs >= max(bucket.startMs+v.timing.bucket+deadlineMs/2, startMs+deadlineMs/4)
+	})
 }
