@@ -312,7 +312,9 @@ func TestRefusal(t *testing.T) {
 		"one full disk":     {func(r *Heartbeat) { r.Status.IsStoreFull = r.Process.Node == "node0" }, "^$"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startControlLoop(t, statetest.NewState(t, 3))
+			initial := statetest.NewState(t, 3)
+			initial.Settings.Bucket = time.Minute // So storing has no time to spare.
+			loop := startControlLoop(t, initial)
 			loop.runSteps(40)
 			loop.editHeartbeat = func(request *Heartbeat) bool {
 				test.edit(request)
@@ -325,6 +327,27 @@ func TestRefusal(t *testing.T) {
 			require.Empty(t, loop.state.Refusal)
 		})
 	}
+}
+
+func TestStoringMayLagByHalfOfTheRestOfItsBucket(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, statetest.NewState(t, 3))
+	loop.runSteps(40)
+	loop.editHeartbeat = func(request *Heartbeat) bool {
+		for index := range request.Status.Shards {
+			request.Status.Shards[index].CompleteCursor = 0
+		}
+		return true
+	}
+	bucketEnd := loop.state.Settings.GetBucket(loop.state.CompleteCursor).To
+	for loop.state.Refusal == "" {
+		require.Less(t, loop.state.Time, bucketEnd)
+		loop.runSteps(1)
+	}
+	require.Equal(t, storingLagReason, loop.state.Refusal)
+	expectedLag := state.MaxExcessLag + bucketEnd.Sub(loop.state.Time)/2
+	require.Greater(t, expectedLag, 3*time.Minute)
+	require.InDelta(t, expectedLag, loop.state.GetExcessLag(), float64(2*time.Second))
 }
 
 // delayProgress makes the partitions of nodes, and therefore all shards, lag by delay.

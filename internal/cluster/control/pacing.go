@@ -58,7 +58,7 @@ func (p *pacer) addSample(current *state.State, nodes observedNodes) {
 	sample.time, sample.busiest = current.Time, sample.busiest+maxIncrease
 	p.history, p.counts = append(p.history, sample), counts
 	p.history[len(p.history)-1].finished = p.findSample(current.CompleteCursor).accepted
-	// At a higher lag everything is refused, and the history is of no use.
+	// A higher lag gives the lowest rate in any case.
 	for oldest := current.Time.Add(-current.Settings.Window - 2*state.MaxExcessLag); p.history[0].time < oldest; {
 		p.history = p.history[1:]
 	}
@@ -66,7 +66,7 @@ func (p *pacer) addSample(current *state.State, nodes observedNodes) {
 
 // getMaxSpanRate returns the limit for each node, or 0 for none.
 func (p *pacer) getMaxSpanRate(current *state.State) float64 {
-	if !current.IsBehind() {
+	if current.GetAdmissionLag() <= state.TransientLag {
 		return 0
 	}
 	finishRate, owed := p.estimateBacklog(current)

@@ -53,7 +53,7 @@ func (c *Controller) findFullBudget(state *state.State) string {
 // It ignores State.Cursor, which includes incomplete shapes: refusal tears traces and so creates more of them.
 func findExcessiveLag(state *state.State) string {
 	switch {
-	case state.GetExcessLag() <= state.GetRefusalLag():
+	case state.GetAdmissionLag() <= state.GetRefusalLag():
 		return ""
 	case state.IsLagInStoring():
 		return storingLagReason

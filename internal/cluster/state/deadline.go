@@ -24,9 +24,17 @@ func CheckNewWindow(window time.Duration) error {
 	return nil
 }
 
-// GetRefusalLag returns the excess lag above which the cluster refuses all spans.
+// GetRefusalLag returns the admission lag above which the cluster refuses all spans.
 func (s *State) GetRefusalLag() time.Duration {
 	return min(MaxWindowPlusLag-min(s.Settings.Window, MaxWindow), MaxExcessLag)
+}
+
+// GetAdmissionLag returns the part of the excess lag that paces and refuses spans. Most flows are stored at the start
+// of a bucket, long before they are due, and a refusal would only tear traces into further ones. So storing may lag by
+// half of the time that is left of its bucket, which leaves the other half to finish (journal/target-run.md).
+func (s *State) GetAdmissionLag() time.Duration {
+	slack := max(s.Settings.GetBucket(s.CompleteCursor).To.Sub(s.Time)/2, 0)
+	return max(0, s.GetExcessLag()-min(slack, max(s.Reported.Sub(s.CompleteCursor), 0)))
 }
 
 // GetTargetLag returns the expected excess lag at which the cluster accepts spans as fast as it finishes them.
