@@ -44,3 +44,12 @@ Each row is one unverified run of about 2 minutes on 12 servers, with 5 million 
 | Waiting counts as demand for processors; 10 ms | 3.0 | 25 s, and then 5 s | 0.2 to 1 s, and 3 to 13 s for 20 s |
 
 The product has the last variant with 5 ms. A run with that demand and 3 ms met a bucket's boundary, so it stored twice as much and is not comparable.
+
+## The third run
+
+It had those changes and the default 10-minute bucket. Shards stored 8,000 representatives a second, against 3,000 in the first run, and 490,000 flows in 70 s.
+That still lagged by 60 s. The cluster then refused everything for a few seconds at a time, which tore traces, and it did not recover: after 4 minutes it had 740,000 flows and
+440,000 incomplete shapes. Five of the 36 clients were short of CPU time and tore traces too.
+
+Those first flows were not due for another 10 minutes. So the lag that paces and refuses now leaves out a lag of storing up to half of the time that is left of its bucket.
+Under a lasting flood, the other half and the 2 minutes remain to finish, which needs storing at 0.4 times the speed of arrival. The fixed 60 s had needed two thirds.

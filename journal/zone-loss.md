@@ -112,3 +112,15 @@ Three expected failures demanded what an earlier release had documented, and now
 
 **Question.** 132 nodes saturate one machine, and the simulated 1,000 have no streams, relays or CPU limits. When a third of 1,008 real nodes fails at once under load,
 does the metadata leader mark exactly those down, and is the bucket sealed in time? Six nodes a core need 21 eight-core machines, and one client.
+
+**No run reached its fault.** Each had 48 nodes on a machine, `GOMAXPROCS=1`, no TLS, and 500,000 spans/s through 4,200 agents. The hosts withheld about half of the CPU time
+of two to four machines, in different zones, which is a failure of several machines.
+
+| Run | Result |
+|---|---|
+| 1 | When storing began, thousands of detours around one slow machine went through the metadata nodes. Those saturated, and 962 leases ended. |
+| 2, with detours through followers | The leases held. Two slow machines were marked down, and they had both copies of some checkpoints, so decisions stopped. |
+| 3, with the eviction of such machines, and those two replaced | Spans were acknowledged for about 100 s. Two and then four other machines were down or evicted, with the same effect. |
+
+Checkpoints on an evicted node count as unavailable although it answers calls. Evicting machines of two zones can thus stop decisions that would only have been slow.
+The next run should have half the density.
