@@ -26,6 +26,20 @@ Links are collected for three periods, because a target that never arrived costs
 - The link worker follows a trace only when it adds it. A recent trace that came from the archive first would have hidden its guaranteed neighbors, so it gets a task.
 - A pass kept only the first link of a group to each target. The seeded model test found a later member whose link meant another window.
 
+## Measurements
+
+Single runs with three nodes on three cores of an overloaded machine, and SeaweedFS behind a proxy that adds 30 ms to each request.
+
+With the default settings, a settlement linked to 10,000 repeats that had arrived in 1,000 requests, 37 to 46 minutes earlier. All had joined 4 min 47 s after its
+arrival, and the 100 traces that they link to 3 s later.
+
+| Read by ID, nine times | Median | Slowest |
+|---|---|---|
+| No hint, 1,447 periods of one second | 1.35 s | 1.45 s |
+| The same for an absent ID | 1.21 s | 1.44 s |
+| `window_start` | 0.31 s | 0.33 s |
+| `time`, with the default settings and at the lowest CPU priority | 0.85 s | 1.44 s |
+
 ## Limits
 
 At 900,000 traces/s, a day of filters is 155 GB, and 1,000 targets that never arrived read 18 GB of them in a pass. The ten minutes hold there only while few links dangle.
