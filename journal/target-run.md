@@ -51,5 +51,12 @@ It had those changes and the default 10-minute bucket. Shards stored 8,000 repre
 That still lagged by 60 s. The cluster then refused everything for a few seconds at a time, which tore traces, and it did not recover: after 4 minutes it had 740,000 flows and
 440,000 incomplete shapes. Five of the 36 clients were short of CPU time and tore traces too.
 
-Those first flows were not due for another 10 minutes. So the lag that paces and refuses now leaves out a lag of storing up to half of the time that is left of its bucket.
-Under a lasting flood, the other half and the 2 minutes remain to finish, which needs storing at 0.4 times the speed of arrival. The fixed 60 s had needed two thirds.
+Those first flows were not due for another 10 minutes. So the lag that paces and refuses now leaves out a lag of storing up to a fifth of the time that is left of its bucket.
+In a 10-minute bucket, pacing then starts at a lag of about 100 s, and refusal at about 140 s. The first choice was half, but the pacer's model missed the deadline with it under a lasting flood.
+The table has the longest time from a bucket's end until its flows were stored, for 20 start times of a flood on three nodes:
+
+| Flood, in storing rates | No slack | Half | A third | A quarter | A fifth |
+|---|---|---|---|---|---|
+| 2 | 99 s | 150 s | 110 s | 103 s | 100 s |
+| 2.5 | 121 s | 255 s | 146 s | 129 s | 124 s |
+| 3 | 150 s | 370 s | 224 s | 162 s | 154 s |

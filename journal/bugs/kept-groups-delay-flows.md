@@ -29,6 +29,7 @@ With the chains above, for 170 s on shared busy cores, the oldest unsealed bucke
 **Cheap matches were rejected.** About 1 in 100 simulation seeds lost a few matches that needed 0.3 s, 80 s before their deadline. The 30 s had passed while the link worker followed the groups of flows,
 which go first. The default settings can have such a period at the start of each bucket. A round now counts only the time of its own traces and groups. Other time counts from a minute after the bucket's end.
 A deadline that depends only on the bucket was rejected: under a lasting excess of matches, it would hold the logs for a whole bucket. `TestMatchesThatWaitForTheGroupOfAFlowAreKept` fails without either part.
+On three processes with default settings and one shared core, a group of 100,000 traces in 40 flows made the old code reject 267 of 1,800 unlinked matches, over eight minutes before their deadline. The new code kept all.
 
 **Left.** An admitted trace's group cannot be given up. Where two consumer groups connected all traffic, each group grew towards 100,000 members, and 185 kept ones
 and those of 20 flows a bucket delayed sealing by over 150 s on two busy cores. That is the known issue "Many links".

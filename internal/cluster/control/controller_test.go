@@ -329,7 +329,7 @@ func TestRefusal(t *testing.T) {
 	}
 }
 
-func TestStoringMayLagByHalfOfTheRestOfItsBucket(t *testing.T) {
+func TestStoringMayLagByAFifthOfTheRestOfItsBucket(t *testing.T) {
 	t.Parallel()
 	loop := startControlLoop(t, statetest.NewState(t, 3))
 	loop.runSteps(40)
@@ -345,8 +345,8 @@ func TestStoringMayLagByHalfOfTheRestOfItsBucket(t *testing.T) {
 		loop.runSteps(1)
 	}
 	require.Equal(t, storingLagReason, loop.state.Refusal)
-	expectedLag := state.MaxExcessLag + bucketEnd.Sub(loop.state.Time)/2
-	require.Greater(t, expectedLag, 3*time.Minute)
+	expectedLag := state.MaxExcessLag + bucketEnd.Sub(loop.state.Time)/5
+	require.Greater(t, expectedLag, 2*time.Minute)
 	require.InDelta(t, expectedLag, loop.state.GetExcessLag(), float64(2*time.Second))
 }
 

@@ -99,3 +99,24 @@ func TestOverloadOfAThousandNodesIsPaced(t *testing.T) {
 	require.Greater(t, lowestRate, cluster.capacity/2)
 	require.Less(t, highestLag, state.MaxExcessLag)
 }
+
+// Assembly keeps up, and each flood lasts until the end of its bucket.
+func TestFloodOfOverTwiceTheStoringRateMeetsTheDeadline(t *testing.T) {
+	for offset := 0; offset < 600; offset += 100 {
+		cluster := newPacedCluster(t, 3)
+		current := cluster.state
+		bucket := current.Settings.GetBucket(current.Settings.GetBucket(current.Time).To)
+		current.Time, current.CompleteCursor = bucket.From, bucket.From
+		for second := 0; current.CompleteCursor < bucket.To; second++ {
+			rate := cluster.capacity / 6
+			if findExcessiveLag(current) != "" {
+				rate = 0
+			} else if second >= offset {
+				rate = 2.25 * cluster.capacity / 3
+			}
+			current.Reported = current.Time.Add(time.Second - current.Settings.Window - state.GetNormalLag(current))
+			cluster.runLoad(1, rate, rate, rate)
+		}
+		require.LessOrEqual(t, current.Time.Sub(bucket.To), 2*time.Minute, "the flood starts after %d s", offset)
+	}
+}

@@ -31,9 +31,9 @@ func (s *State) GetRefusalLag() time.Duration {
 
 // GetAdmissionLag returns the part of the excess lag that paces and refuses spans. Most flows are stored at the start
 // of a bucket, long before they are due, and a refusal would only tear traces into further ones. So storing may lag by
-// half of the time that is left of its bucket, which leaves the other half to finish (journal/target-run.md).
+// a fifth of the time that is left of its bucket. More would make a lasting flood late (journal/target-run.md).
 func (s *State) GetAdmissionLag() time.Duration {
-	slack := max(s.Settings.GetBucket(s.CompleteCursor).To.Sub(s.Time)/2, 0)
+	slack := max(s.Settings.GetBucket(s.CompleteCursor).To.Sub(s.Time)/5, 0)
 	return max(0, s.GetExcessLag()-min(slack, max(s.Reported.Sub(s.CompleteCursor), 0)))
 }
 
