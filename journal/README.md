@@ -117,6 +117,9 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [slow-holders.md](slow-holders.md) | Slow holders |
 | [store-cost.md](store-cost.md) | The cost of storing, Raft and Pebble |
 | [target-run.md](target-run.md) | 20 million spans a second on real machines |
+| [personal-data.md](personal-data.md) | Masking in the nodes, and erasure |
+| [request-path.md](request-path.md) | The request path on pinned cores |
+| [traffic-numbers.md](traffic-numbers.md) | Numbering traffic series on their shard |
 | [checks/agent.md](checks/agent.md) | Independent check of the agent |
 | [checks/histories.md](checks/histories.md) | Recorded histories of the five promises |
 | [checks/replaced-tests.md](checks/replaced-tests.md) | Check of the tests that format 6 replaced |
@@ -126,5 +129,6 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [checks/keeping-and-search.md](checks/keeping-and-search.md) | Independent check of keep rules, pins, search and `changes` |
 | [checks/protocols.md](checks/protocols.md) | Independent check of the protocol code |
 | [checks/traffic-and-archive.md](checks/traffic-and-archive.md) | Traffic metrics and the archive |
+| [checks/manual.md](checks/manual.md) | The manual, as a newcomer |
 
 [bugs/](bugs/README.md) has the notes on single bugs. [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -204,7 +204,7 @@ A rehearsal on five machines at the same 250,000 spans/s a node led to two chang
 | The generator reorders scalar attributes without recursion. | `--encoder collector` was half of its profile. | 6.2 to 3.9 µs a span, in single runs on a busy machine |
 | A further node copies a stream only when the first has fetched no file for a minute. Copies also avoid filling disks. | A copy of several GB takes over a minute, after which peer traffic rose from 155 to 190 bytes a span. | No such rise in the full run |
 
-The [two runs](../docs/scale.md#finchlines-peak) both had a flaw of mine. The first started late, so I ended it by an interrupt, which
+The [two runs](../docs/scale.md#6-million-spans-a-second) both had a flaw of mine. The first started late, so I ended it by an interrupt, which
 tore the traces in flight. The second should have lost a machine too, but I did not destroy it in time. Neither verified a whole bucket.
 
 ### The latency miss

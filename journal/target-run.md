@@ -60,3 +60,19 @@ The table has the longest time from a bucket's end until its flows were stored, 
 | 2 | 99 s | 150 s | 110 s | 103 s | 100 s |
 | 2.5 | 121 s | 255 s | 146 s | 129 s | 124 s |
 | 3 | 150 s | 370 s | 224 s | 162 s | 154 s |
+
+## The fourth run
+
+It had 44 clients, so that only one lacked CPU time, and the hosts withheld 6%. Storing could lag by half of the rest of its bucket; the product allows a fifth.
+The cluster acknowledged 20 million spans/s for 4 minutes, with at most 80 refusals a second out of 80,000 requests. It stored 430,000 flows within 100 s. The decision lag rose to 45 s and returned to 10 s.
+
+| From 90 to 240 s | Measured | Target |
+|---|---|---|
+| CPU time of the nodes | 64 to 77 cores, a quarter of it in the kernel | 30 |
+| Clients' p99 in 5 s periods, from 90 to 170 s | Median 299 ms; 183 and 418 ms at the 10th and 90th percentile | 250 ms |
+| RSS; traffic between nodes | 125 GB; 2.5 GB/s | |
+| Linked traces stored | About 22,000 a second | |
+
+**The backlog of link groups grew to 175 s.** It keeps the logs, which filled the 22 GiB disk budgets after 250 s, and nodes refused spans. So the run did not reach the end of its bucket,
+was not verified, and had no loss of a zone. The link workers mostly waited for their fetches. A node extracted about 1,000 requests a second, each for little more than one fragment, at 0.25 to 0.3 ms.
+The next step is fewer and cheaper reads: inflating a request's values is a third of one, and the disk call a quarter.

@@ -109,3 +109,29 @@ committing 7 to 13 times in each half second. The generator's collections marked
 The earlier pair was not traced, so this explains it only by similarity.
 
 The traces did show one cause in the node: the search indexer held a processor for 10 ms at a time, for each shard that the node led. It now yields.
+
+## Before format version 6
+
+Three nodes ran [the benchmark](../docs/load-testing.md#the-benchmark) on a dedicated 32-core AMD EPYC (Zen 3), five loads at a time, with a 20 s
+window, 40 s buckets and a 5 s lookback. `16de550` alternated with `6669f42` three times, and every run was verified. A cell is the
+median and range, in thousands of spans per CPU-second.
+
+| Load | Target ratio | `6669f42` | `16de550` | Peer bytes a span | Disk bytes a span |
+|---|---|---|---|---|---|
+| Reference: the Collector's encoding, gzip, TLS | 2 | 234 (230-270) | **402** (395-440) | 172 to 109 | 313 to 179 |
+| The same with captured spans | 2 | 272 (271-309) | **441** (441-491) | 136 to 93 | 231 to 135 |
+| Uncompressed, on tmpfs | 1.35 | 591 (388-675) | **677** (675-763) | 219 to 104 | |
+| Gzip, on tmpfs | 1.35 | 446 (355-504) | **493** (489-549) | 168 to 105 | |
+| 32 spans a request, on tmpfs | 1 | 221 (181-251) | **202** (194-232) | 285 to 136 | |
+
+With a 5 s window on tmpfs, later builds compare with `6669f42` as follows.
+
+| Load | Target | Result |
+|---|---|---|
+| 32 spans a request; zstd; snappy | 1 times | 1.08-1.11; 1.12-1.14; 1.13-1.19 |
+| Uncompressed: the Collector's encoding; the SDKs' | 1.35 times | 2.21; **1.21-1.35** |
+| Every trace a new flow, µs a record | 35 | **55-63**, from 88-146 |
+| 6% of traces new flows, µs a further record | 60 | **75-97**, from 144-247 |
+
+The first two rows are two of three [runs of `b32fab9`](template-log.md); the host disturbed the other. The last two are
+three [runs of `57fb772`](store-segments.md).
