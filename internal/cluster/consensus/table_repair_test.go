@@ -33,6 +33,7 @@ func (f *fixture) writeRandomValues() (keys []string) {
 		_, err := f.callLeader(f.client, key, f.expected[key], time.Minute)
 		require.NoError(f.t, err)
 	}
+	f.waitUntilSettled() // Applied rows are synced only with the next log entry, which the following call writes.
 	f.requireReplicatedState(0)
 	f.restartNodes() // This moves the values to blob files.
 	f.requireReplicatedState(0)
