@@ -32,7 +32,7 @@ Every step worked: a flow, the new failing flow, a dropped trace by ID, a pin, t
 Tests run the blocks of the runbook and of the rotations, which are unchanged.
 Not run: `useradd`, `systemctl`, `docker`, `kubectl`, `helm install`, an S3 archive, `bench` at its full size or with `--reference`, and the whole test suites.
 
-One command disagreed with a page: `gen` ignores `FLOWDEDUP_API`, and without `--api` calls port 4380. The pages now say so.
+One command disagreed with a page: `gen` ignores `FLOWDEDUP_API`, and without `--api` calls port 4380. It now reads the variable.
 
 ## Commit `fd4f5e2d`, which shortened eleven guides
 

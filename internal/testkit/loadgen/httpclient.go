@@ -9,14 +9,19 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 )
 
-// formatURL returns the URL of path at address (HOST:PORT), with the scheme that c.TLS implies.
+// formatURL returns the URL of path at address, which is HOST:PORT or a URL. With c.TLS, the scheme is always https.
 func (c *Config) formatURL(address, path string) string {
-	if c.TLS != nil {
-		return "https://" + address + path
+	scheme, host, hasScheme := strings.Cut(address, "://")
+	if !hasScheme {
+		scheme, host = "http", address
 	}
-	return "http://" + address + path
+	if c.TLS != nil {
+		scheme = "https"
+	}
+	return scheme + "://" + strings.TrimSuffix(host, "/") + path
 }
 
 // NewHTTPTransport returns a transport that uses c.TLS and c.Dial.
