@@ -115,6 +115,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [archive-links.md](archive-links.md) | Links into the archive: a second worker that follows unresolved links |
 | [pipeline-cost.md](pipeline-cost.md) | The cost from the append to the decision |
 | [slow-holders.md](slow-holders.md) | Slow holders |
+| [sparse-reads.md](sparse-reads.md) | Sparse reads |
 | [store-cost.md](store-cost.md) | The cost of storing, Raft and Pebble |
 | [target-run.md](target-run.md) | 20 million spans a second on real machines |
 | [personal-data.md](personal-data.md) | Masking in the nodes, and erasure |

@@ -11,8 +11,12 @@ import (
 // record, a range usually fits in a pooled buffer of 512 KiB.
 const extractionSize = 448 << 10
 
-// maxRunningExtractions covers the latency of the disk. The Gate limits their CPU time.
-const maxRunningExtractions = 8
+// A sparse extraction mostly waits for the disk and the Gate, which limits its CPU time. So each core has several slots
+// for them, and each slot takes about slotMemorySize bytes (journal/sparse-reads.md).
+const (
+	slotsPerCore   = 8
+	slotMemorySize = 2 << 20
+)
 
 // rangeKey identifies the records that start in one range of a log.
 type rangeKey struct {
@@ -76,9 +80,14 @@ type extractionQueue struct {
 	waiting map[rangeKey]*extraction
 }
 
-func newExtractionQueue() *extractionQueue {
-	return &extractionQueue{slots: make(chan struct{}, maxRunningExtractions), waiting: map[rangeKey]*extraction{}}
+// newExtractionQueue returns a queue with the slots of as many of coreCount cores as fit in memoryBudget, or of one.
+func newExtractionQueue(coreCount int, memoryBudget int64) *extractionQueue {
+	slotCount := max(min(coreCount*slotsPerCore, int(memoryBudget/slotMemorySize)), slotsPerCore)
+	return &extractionQueue{slots: make(chan struct{}, slotCount), waiting: map[rangeKey]*extraction{}}
 }
+
+// getSlotsPerCall returns the number of ranges that one call reads in parallel.
+func (q *extractionQueue) getSlotsPerCall() int { return cap(q.slots) / 2 }
 
 func (q *extractionQueue) addSubscription(key rangeKey, directory *epochlog.Directory, added subscription) *extraction {
 	q.mutex.Lock()

@@ -7,7 +7,7 @@ import (
 )
 
 func TestSharedExtractionOutlivesACancelledCall(t *testing.T) {
-	queue, cancelled, remaining := newExtractionQueue(), new(extractCall), new(extractCall)
+	queue, cancelled, remaining := newExtractionQueue(1, 0), new(extractCall), new(extractCall)
 	for _, call := range []*extractCall{cancelled, remaining} {
 		call.extractions = []*extraction{queue.addSubscription(rangeKey{}, nil, subscription{call: call})}
 	}

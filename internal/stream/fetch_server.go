@@ -19,8 +19,6 @@ const (
 	// steps along a chain of links, do not wait.
 	minGatherRecords = 32
 	gatherDivisor    = 20
-	// extractionsPerCall is the number of ranges that one call reads in parallel.
-	extractionsPerCall = 4
 	// A call reads directories for maxExtractionTime, and then logs for as long. It returns what it has, so that its
 	// reader can turn to a faster copy.
 	maxExtractionTime = time.Second
@@ -107,12 +105,7 @@ func (s *Service) enqueueExtractions(call *extractCall) (requestCount int) {
 				requestCount++
 			}
 		}
-		var directory *epochlog.Directory
-		_ = s.useFinalIndex(epoch, func(index epochlog.Index) (err error) {
-			directory, err = index.ReadDirectory()
-			return err
-		})
-		if directory != nil {
+		if directory := s.loadDirectory(epoch); directory != nil {
 			s.subscribeToLog(directory, subscription{call, from, to})
 		}
 	}
@@ -146,7 +139,7 @@ func (s *Service) extractFragments(ctx context.Context, call *extractCall, mayWa
 	expiry := time.AfterFunc(maxExtractionTime, func() { call.isExpired.Store(true) })
 	defer expiry.Stop()
 	var workers sync.WaitGroup
-	for range min(len(call.extractions), extractionsPerCall) {
+	for range min(len(call.extractions), s.extractions.getSlotsPerCall()) {
 		workers.Go(func() { s.runExtractions(ctx, call) })
 	}
 	workers.Wait()

@@ -15,6 +15,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -33,6 +34,12 @@ import (
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/priority"
 	"flowdedup/internal/stream/epochlog"
+)
+
+// The running extractions and the cached directories may each take this part of Config.TemplateBudget in addition.
+const (
+	readBudgetDivisor = 8
+	maxReadBudget     = 64 << 20
 )
 
 // Config holds the dependencies of a Service.
@@ -98,6 +105,7 @@ type Service struct {
 	scanner      otlp.Scanner
 	derivations  singleflight.Group
 	extractions  *extractionQueue
+	directories  *directoryCache
 	dictionaries otlp.Dictionaries
 	cacheBudget  atomic.Int64
 	// partialIndexes maps an epochlog.Derivation to a partialIndex. partialSize is their total size.
@@ -120,7 +128,9 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("open stream directory %s: %w", config.Directory, err)
 	}
 	s := &Service{config: config, store: store, queue: newAppendQueue(config.SummaryBudget)}
-	s.extractions = newExtractionQueue()
+	readBudget := min(cmp.Or(config.TemplateBudget/readBudgetDivisor, maxReadBudget), maxReadBudget)
+	s.extractions = newExtractionQueue(config.Gate.GetCoreCount(), readBudget)
+	s.directories = newDirectoryCache(readBudget)
 	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
 	store.SetDefinitionBudget(config.TemplateBudget / 2)
 	s.committerWakeup = notify.NewSignal()

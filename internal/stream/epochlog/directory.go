@@ -46,6 +46,16 @@ func decodeDirectory(key Key, section []byte, isVersion3 bool) (_ *Directory, er
 	return directory, nil
 }
 
+// GetMemorySize returns the approximate bytes of d.
+func (d *Directory) GetMemorySize() int64 {
+	const directoryOverhead, definitionOverhead = 256, 40
+	size := directoryOverhead + len(d.Records)*locationSize
+	for _, record := range d.definitions {
+		size += definitionOverhead + locationSize + len(record.listing)
+	}
+	return int64(size)
+}
+
 // findDefinition returns the location of the Definitions record that has an entry.
 func (d *Directory) findDefinition(generation uint32, id columns.EntryID) (RecordLocation, error) {
 	for _, record := range d.definitions {

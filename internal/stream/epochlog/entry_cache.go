@@ -11,8 +11,11 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxCachedEntriesSize bounds the decoded definitions that a Store keeps for extractions.
-const maxCachedEntriesSize = 32 << 20
+// These bound the decoded definitions that are kept for extractions. A backlog of links reads several generations.
+const (
+	defaultCachedEntriesSize = 32 << 20
+	maxCachedEntriesSize     = 128 << 20
+)
 
 // entryTable holds decoded entries of one generation of a dictionary. It is safe for concurrent use.
 type entryTable struct {
@@ -75,7 +78,7 @@ type dictionaryKey struct {
 type entryCache struct {
 	mutex  sync.Mutex
 	tables map[dictionaryKey]*entryTable
-	// memoryBudget, unless it is zero, lowers maxCachedEntriesSize.
+	// memoryBudget, unless it is zero, replaces defaultCachedEntriesSize.
 	memoryBudget int64
 }
 
@@ -90,7 +93,7 @@ func (c *entryCache) getTable(key dictionaryKey) *entryTable {
 	for _, table := range c.tables {
 		size += blockAlignment + table.size.Load()
 	}
-	if c.tables == nil || size > min(cmp.Or(c.memoryBudget, maxCachedEntriesSize), maxCachedEntriesSize) {
+	if c.tables == nil || size > min(cmp.Or(c.memoryBudget, defaultCachedEntriesSize), maxCachedEntriesSize) {
 		c.tables = map[dictionaryKey]*entryTable{}
 	}
 	if c.tables[key] == nil {

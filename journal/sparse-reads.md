@@ -1,0 +1,20 @@
+# Sparse reads
+
+## Problem
+
+In the fourth [run at the target](target-run.md), a node extracted about 1,000 requests a second, which took 0.3 of its four cores, while the link workers waited for their fetches.
+A bucket [needs](links-at-the-target.md) 800 to 1,400 on average, and several times that in its first 100 s.
+
+A shard has about 70 incomplete shapes a second. So in a backlog, one traversal covers up to 110 s of logs, and needs one request in 50. Even all 16 shards together need only one in three,
+so aligning them would save little. Such a fetch is bound by the latency of each read.
+
+## Changes
+
+The figures are virtual times for a fetch of one request from each of 160 epochs, with 10 ms for each disk read. They do not model the disk's queue or the priority gate.
+
+| Change | Reason | Fetch |
+|---|---|---|
+| None | | 3.77 s |
+| The holder caches the logs' directories | A call opened and decoded each epoch's index in sequence, for up to 1 s. It returns after another second, and its successor read the remaining ones again. | 0.45 s, calculated |
+| Eight extractions for each core, instead of for each node | Eight at 1,000 a second means 8 ms each, of which 0.3 ms is CPU time | 0.15 s |
+| The cache of definitions may take 128 MiB instead of 32 | One dictionary can have 32 MiB, and a backlog reads several | Not timed |
