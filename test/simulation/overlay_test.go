@@ -70,6 +70,8 @@ func listRuntimeSubstitutions(directory string) []substitution {
 		// Growing small stacks would take 15% of the CPU time.
 		replaceText(directory+"/stack.go", "startingStackSize uint32 = fixedStack", "startingStackSize uint32 = "+stackSize),
 		replaceText(directory+"/stack.go", "startingStackSize = uint32(round2(int32(avg)))", ""),
+		// Huge pages avoid most page faults and TLB misses.
+		insertBefore(directory+"/mem_linux.go", "// Disable huge pages if the GODEBUG", "sysHugePageOS(v, n)"),
 		// Output has no playback headers.
 		replaceText(directory+"/time_fake.go", "if !(fd == 1 || fd == 2) {", "if true {"),
 	}
