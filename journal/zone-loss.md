@@ -122,5 +122,10 @@ of two to four machines, in different zones, which is a failure of several machi
 | 2, with detours through followers | The leases held. Two slow machines were marked down, and they had both copies of some checkpoints, so decisions stopped. |
 | 3, with the eviction of such machines, and those two replaced | Spans were acknowledged for about 100 s. Two and then four other machines were down or evicted, with the same effect. |
 
-Checkpoints on an evicted node count as unavailable although it answers calls. Evicting machines of two zones can thus stop decisions that would only have been slow.
-The next run should have half the density.
+Checkpoints were fetched only from live nodes, although streams were already read from any holder. Evicting machines of two zones thus stopped decisions that would only have been slow.
+The simulation's schedule `faulty-holders` reproduces that with ten nodes.
+
+| Option | Result |
+|---|---|
+| Ask holders that are down, once no live node may have more | Chosen. It covers nodes that are marked down for late heartbeats too. Their empty answers prove no loss, because their disks may have failed. |
+| Refuse to evict the last live holder | Not built. Standbys are spread over all nodes, so any two machines share a checkpoint, and the second faulty one would keep its clients and its work. It would not help a node that is marked down. |

@@ -44,8 +44,14 @@ func (c *Client) CopyRecords(
 			sources = append(sources, member.Process.Node)
 		}
 	}
+	sources = slices.DeleteFunc(sources, func(node model.NodeID) bool { return !current.IsLive(node) })
+	for _, holder := range current.Checkpoints[partition].Holders {
+		if current.Evictions[holder] != nil { // It is slow, but may have the only copy.
+			sources = append(sources, holder)
+		}
+	}
 	failure := errors.New("no node is up")
-	for _, node := range slices.DeleteFunc(sources, func(node model.NodeID) bool { return !current.IsLive(node) }) {
+	for _, node := range sources {
 		response, err := recordsMethod.CallWithTimeout(ctx, lookupTimeout/3, c.transport, current.GetPeer(node),
 			&recordsRequest{partition, timeRange, id})
 		if err == nil {

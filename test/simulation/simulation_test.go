@@ -236,3 +236,15 @@ func TestGroupsWithSecondWindowsAreSealedOnASlowNetwork(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, runSeed(t.Context(), getSimulator(t, "mixed"), 370).failure)
 }
+
+func TestDecisionsContinueWhenBothHoldersOfACheckpointAreEvicted(t *testing.T) {
+	t.Parallel()
+	var hasEvictedBoth atomic.Bool
+	runSeeds(t, getSimulator(t, "faulty-holders"), 1, 9, func(result runResult) bool {
+		if bytes.Contains(result.history, []byte(`msg="decisions continued" evicted=2`)) {
+			hasEvictedBoth.Store(true)
+		}
+		return assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+	})
+	assert.True(t, hasEvictedBoth.Load(), "no seed has evicted both holders")
+}

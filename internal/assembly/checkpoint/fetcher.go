@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -28,12 +29,28 @@ type callKey struct {
 
 // fetchState is the progress of fetching one partition.
 type fetchState struct {
-	isInCall bool
+	// call is the running call that asks for the partition. Its source is empty if there is none.
+	call callKey
 	// attemptCount selects the source. It increases when one fails or lacks a requested range.
 	attemptCount int
 	// exhausted lists the sources that have nothing further of the checkpoint of version.
 	exhausted []model.NodeID
 	version   state.CheckpointVersion
+}
+
+// mayHaveMore reports whether source has yet to answer that it has nothing further.
+func (f *fetchState) mayHaveMore(source model.NodeID) bool {
+	return !slices.Contains(f.exhausted, source)
+}
+
+// selectSources returns those of sources to ask. A holder that is evicted or marked down may still answer, so it is
+// asked for an incomplete checkpoint once no live node may have more.
+func (f *fetchState) selectSources(current *state.State, sources []model.NodeID, isIncomplete bool) []model.NodeID {
+	live := slices.DeleteFunc(slices.Clone(sources), func(node model.NodeID) bool { return !current.IsLive(node) })
+	if isIncomplete && !slices.ContainsFunc(live, f.mayHaveMore) {
+		return sources
+	}
+	return live
 }
 
 // fetcher copies the segments that the metadata requires of this node and that it has not built itself.
@@ -82,39 +99,43 @@ func (f *fetcher) reportLoss(ctx context.Context, version state.CheckpointVersio
 func (f *fetcher) startCalls(ctx context.Context, state *state.State) (lost []model.Partition) {
 	f.fetchMutex.Lock()
 	defer f.fetchMutex.Unlock()
-	for key, cancel := range f.calls {
-		if !state.IsLive(key.source) {
-			cancel()
-		}
-	}
 	requests, hasSpace := map[callKey]*readRequest{}, f.config.CheckSpace() == nil
 	for index := range state.Checkpoints {
 		partition, fetch := model.Partition(index), &f.partitions[index]
 		missing, isUrgent := f.listMissing(state, partition, hasSpace)
-		if len(missing) == 0 || fetch.isInCall {
+		isIncomplete := len(missing) > 0 && missing[0].From < state.CheckpointTime
+		if source := fetch.call.source; source != "" {
+			if !state.IsLive(source) &&
+				!slices.Contains(fetch.selectSources(state, f.listSources(state, partition), isIncomplete), source) {
+				f.calls[fetch.call]()
+			}
+			continue
+		}
+		if len(missing) == 0 {
 			continue
 		}
 		if version := state.GetCheckpointVersion(); version != fetch.version {
 			fetch.version, fetch.exhausted = version, nil
 		}
-		sources := slices.DeleteFunc(state.ListCheckpointSources(partition),
-			func(node model.NodeID) bool { return node == f.config.Node })
-		mayHaveMore := func(node model.NodeID) bool { return !slices.Contains(fetch.exhausted, node) }
-		isIncomplete := missing[0].From < state.CheckpointTime
-		if isUrgent && isIncomplete && !slices.ContainsFunc(sources, mayHaveMore) && !f.IsLost(partition) {
+		sources := f.listSources(state, partition)
+		if isUrgent && isIncomplete && !slices.ContainsFunc(sources, fetch.mayHaveMore) && !f.IsLost(partition) {
 			lost = append(lost, partition)
 		}
-		sources = slices.DeleteFunc(sources, func(node model.NodeID) bool { return !state.IsLive(node) })
+		sources = fetch.selectSources(state, sources, isIncomplete)
 		if len(sources) == 0 {
 			continue
 		}
 		key := callKey{sources[fetch.attemptCount%len(sources)], isIncomplete && !isUrgent}
+		if !state.IsLive(key.source) {
+			// The node may follow another history by now, which shares only the segments that it has reported to this one.
+			missing.removeRange(model.TimeRange{From: state.CheckpointTime, To: math.MaxInt64})
+		}
 		if f.calls[key] == nil {
 			if requests[key] == nil {
 				requests[key] = &readRequest{IsBackfill: key.isBackfill}
 			}
 			requests[key].Queries = append(requests[key].Queries, readQuery{Partition: partition, Missing: missing})
-			fetch.isInCall = true
+			fetch.call = key
 		}
 	}
 	for key, request := range requests {
@@ -125,10 +146,14 @@ func (f *fetcher) startCalls(ctx context.Context, state *state.State) (lost []mo
 	return lost
 }
 
+func (f *fetcher) listSources(current *state.State, partition model.Partition) []model.NodeID {
+	return state.ExcludeNode(current.ListCheckpointSources(partition), f.config.Node)
+}
+
 // listMissing returns the ranges of partition to fetch now, and whether decisions wait for them.
 func (s *Store) listMissing(
 	state *state.State, partition model.Partition, hasSpace bool,
-) (missing []model.TimeRange, isUrgent bool) {
+) (missing rangeSet, isUrgent bool) {
 	assignment, standby, node := state.Partitions[partition], state.Checkpoints[partition].Standby, s.config.Node
 	isHolder := node == assignment.Owner || node == assignment.Successor || node == standby
 	if !isHolder {
@@ -164,16 +189,17 @@ func (f *fetcher) runCall(ctx context.Context, state *state.State, key callKey, 
 	defer f.fetchMutex.Unlock()
 	for index, query := range request.Queries {
 		fetch := &f.partitions[query.Partition]
-		if fetch.isInCall = false; err == nil && index >= response.AnsweredCount {
+		if fetch.call = (callKey{}); err == nil && index >= response.AnsweredCount {
 			continue
 		}
 		gap, isMissing := f.findGap(query)
 		if isMissing {
 			fetch.attemptCount++
 		}
+		// A node that is down may have a failed disk, so its answer proves no loss.
 		if !isMissing || gap >= state.CheckpointTime {
 			fetch.exhausted = nil
-		} else if err == nil && !slices.Contains(fetch.exhausted, key.source) {
+		} else if err == nil && state.IsLive(key.source) && fetch.mayHaveMore(key.source) {
 			fetch.exhausted = append(fetch.exhausted, key.source)
 		}
 	}

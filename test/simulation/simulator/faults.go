@@ -136,11 +136,14 @@ func injectTotalPowerLoss(target *server) {
 	}
 }
 
-func injectPause(s *server) {
+func injectPause(s *server) { s.pauseProcess(sleepDuringFault) }
+
+// pauseProcess stops the running process, if any, until wait returns.
+func (s *server) pauseProcess(wait func()) {
 	if paused := s.process; paused != nil {
 		setProcessStopped(paused.id, true)
 		paused.isPaused = true
-		sleepDuringFault()
+		wait()
 		paused.isPaused = false
 		setProcessStopped(paused.id, s.process != paused)
 	}

@@ -53,14 +53,15 @@ func setPanicHandler(handle func(processID uint16))
 func main() {
 	nodeCount := flag.Int("nodes", 0, "number of nodes; 0 draws a small cluster")
 	faults := flag.String("faults", "mixed",
-		"fault schedule: mixed, partial-partition, overload, slow-machine, busy-failover, archive or agents")
+		"fault schedule: mixed, partial-partition, overload, slow-machine, busy-failover, archive, agents or "+
+			"faulty-holders")
 	flag.Parse()
 	injectFaults := map[string]func(*cluster){
 		"mixed": (*cluster).injectFaults, "partial-partition": (*cluster).injectLongPartialPartition,
 	}[*faults]
 	runLoad := map[string]func(uint64, *slog.Logger){
 		"overload": runOverload, "slow-machine": runSlowMachine, "busy-failover": runBusyFailover, "archive": runArchive,
-		"agents": runAgents,
+		"agents": runAgents, "faulty-holders": runFaultyHolders,
 	}[*faults]
 	seed, err := strconv.ParseUint(flag.Arg(0), 10, 64)
 	if err != nil || injectFaults == nil && runLoad == nil ||
