@@ -89,9 +89,19 @@ func readUnerasedWindow(
 	}
 	window.Spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, located.Positions, located.SpanCount, isOpen})
 	if errors.Is(err, stream.ErrReleased) {
-		return nil, nil
+		return nil, refreshState(ctx, r)
 	}
 	return window, err
+}
+
+// refreshState follows a release during the read. The new r.State has its cause, such as a period that the archive has
+// missed, which the answer must name.
+func refreshState(ctx context.Context, r *query.Request) error {
+	current, err := r.Metadata.FetchState(ctx)
+	if err == nil {
+		r.State = current
+	}
+	return err
 }
 
 // ReadLateSpans returns the late spans of id that arrived in the recoverable part of arrivals, and that part. It
@@ -113,12 +123,9 @@ func ReadLateSpans(
 		if !errors.Is(err, assembly.ErrReleased) {
 			return spans, covered, err
 		}
-		// The lookback has moved during the read.
-		current, err := r.Metadata.FetchState(ctx)
-		if err != nil {
+		if err := refreshState(ctx, r); err != nil {
 			return spans, covered, err
 		}
-		r.State = current
 	}
 }
 
