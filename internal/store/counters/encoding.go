@@ -14,8 +14,8 @@ import (
 // The first byte of a row is its type. Fixed-size integers are little-endian, and the others are varints.
 //
 //	report:   interval start | size limit | count of the numbering | size of the declarations | declarations | counts
-//	counters: for each one, a declaration | its anchor, or 0 if it is named | its period (2) | totals
-//	names:    Names.Series
+//	counters: size limit | for each one, a declaration | its anchor, or 0 if it is named | its period (2) | totals
+//	names:    a result of fitNames
 //
 //	totals: seconds (float64) | a bit for each bin that is not zero | their counts
 const (
@@ -69,6 +69,7 @@ func (t *table) applyRow(row []byte) error {
 		_, err := t.addReport(&report, start, sizeLimit)
 		return errors.Join(fields.Err, err)
 	case countersRow:
+		t.sizeLimit = int(fields.ReadVarint())
 		for len(fields.Data) > 0 {
 			t.readCounter(&fields)
 		}
@@ -99,13 +100,18 @@ type expiry struct {
 	heirs map[traffic.Key]*Totals
 }
 
-// findExpiry selects the counters that are idle in the period now. A series of model.OtherServices never expires,
-// because readers sum those of all shards.
+// findExpiry selects the counters that are idle in the period now. A series of model.OtherServices keeps one
+// counter, because readers sum those of all shards.
 func (t *table) findExpiry(now period) expiry {
 	result := expiry{isOmitted: map[int]bool{}, heirs: map[traffic.Key]*Totals{}}
+	isKept := map[traffic.Key]bool{}
 	for number := range t.getNamedCount() {
-		if now-t.getCounter(number).usedIn >= lifetimePeriodCount && t.getSeries(number).Service != model.OtherServices {
+		if now-t.getCounter(number).usedIn >= lifetimePeriodCount {
 			key := t.getDescription(number).key
+			if !isKept[key] && t.getSeries(number).Service == model.OtherServices {
+				isKept[key] = true
+				continue
+			}
 			if result.heirs[key] == nil {
 				result.heirs[key] = new(Totals)
 			}
@@ -123,7 +129,8 @@ func (t *table) findExpiry(now period) expiry {
 
 // encodeCheckpoint returns the rows of a table without the counters of omitted. It consumes omitted.heirs.
 func (t *table) encodeCheckpoint(omitted expiry) [][]byte {
-	counterRows, nameRows, namedCount := rowList{rowType: countersRow}, rowList{rowType: namesRow}, t.getNamedCount()
+	counterRows := rowList{header: binary.AppendUvarint([]byte{countersRow}, uint64(t.sizeLimit))}
+	nameRows, namedCount := rowList{header: []byte{namesRow}}, t.getNamedCount()
 	for number := range t.numbering.Count {
 		if omitted.isOmitted[number] {
 			continue
@@ -152,14 +159,14 @@ func (t *table) encodeCheckpoint(omitted expiry) [][]byte {
 
 // rowList has rows of one type.
 type rowList struct {
-	rowType byte
-	rows    [][]byte
+	header []byte
+	rows   [][]byte
 }
 
 // getOpenRow returns the row to which the next counter belongs.
 func (l *rowList) getOpenRow() *[]byte {
 	if len(l.rows) == 0 || len(l.rows[len(l.rows)-1]) >= maxCheckpointRowSize {
-		l.rows = append(l.rows, []byte{l.rowType})
+		l.rows = append(l.rows, slices.Clone(l.header))
 	}
 	return &l.rows[len(l.rows)-1]
 }

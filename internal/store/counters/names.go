@@ -144,7 +144,32 @@ func (t *table) isNext(names *Names) bool {
 	return digest == names.Digest
 }
 
-// addNames takes Names.Series.
+// fitNames returns Names.Series with the overflow names in place of those that would exceed the size limit. It detaches
+// their counters, so that an ID can get its own name once there is room.
+func (t *table) fitNames(data []byte) (fitted []byte, _ error) {
+	tableSize := t.size
+	for rest := string(data); len(rest) > 0; {
+		series, size, err := traffic.ParseSeries(rest[1:])
+		if err != nil {
+			return nil, err
+		}
+		entry := []byte(rest[:1+size])
+		exceedsLimit := func(sizeLimit int) bool { return len(entry)-1-reservedNameSize > max(sizeLimit-tableSize, 0) }
+		if series.Name != traffic.OverflowName && exceedsLimit(t.getOwnSizeLimit()) {
+			series.Name = traffic.OverflowName
+			entry = traffic.AppendSeries([]byte{encodeFlag(true)}, &series)
+		}
+		if series.Name == traffic.OverflowName && exceedsLimit(t.sizeLimit) {
+			series.Service = model.OtherServices
+			entry = traffic.AppendSeries([]byte{encodeFlag(true)}, &series)
+		}
+		tableSize += len(entry) - 1 - reservedNameSize
+		fitted, rest = append(fitted, entry...), rest[1+size:]
+	}
+	return fitted, nil
+}
+
+// addNames takes a result of fitNames.
 func (t *table) addNames(data []byte) error {
 	for rest := string(data); len(rest) > 0; t.pending = t.pending[1:] {
 		series, size, err := traffic.ParseSeries(rest[1:])
@@ -154,7 +179,7 @@ func (t *table) addNames(data []byte) error {
 		number := t.getNamedCount()
 		target := t.getDescription(number)
 		t.names.WriteString(rest[1:][:size])
-		target.key, target.nameEnd, t.size = series.GetKey(), uint32(t.names.Len()), t.size+size
+		target.key, target.nameEnd, t.size = series.GetKey(), uint32(t.names.Len()), t.size+size-reservedNameSize
 		if rest[0] != 0 {
 			t.detachCounter(number)
 		}

@@ -90,11 +90,15 @@ func (s *Store) AddNames(rows Rows, names *Names) error {
 	if !s.isNext(names) {
 		return nil
 	}
-	rows.AppendRow([]byte{namesRow}, names.Series)
+	fitted, err := s.fitNames(names.Series)
+	if err != nil {
+		return err
+	}
+	rows.AppendRow([]byte{namesRow}, fitted)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.rowEnd, s.rowCount = rows.GetEnd(), s.rowCount+1
-	return s.addNames(names.Series)
+	return s.addNames(fitted)
 }
 
 // GetUnnamedFrom returns the start of the oldest interval that has declared an unnamed counter, or zero. The logs must

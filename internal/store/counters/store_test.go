@@ -91,7 +91,7 @@ func TestTotalsAreExactAndReplicasAgreeAcrossRestarts(t *testing.T) {
 		require.Less(t, uint64(len(steady.rows)), steady.end, "expected a checkpoint")
 		require.Equal(t, steady.rows, restarted.rows)
 		requireEqualSums(t, expected, restarted.readTotals(t), simplify)
-		require.Less(t, steady.size-steady.names.Len(), sizeLimit+8*counterSize)
+		require.Less(t, steady.size, sizeLimit+8*counterSize)
 		require.Equal(t, sizeLimit == largeSizeLimit, len(previous) == len(expected))
 	}
 }
@@ -128,6 +128,54 @@ func TestFurtherNamesOfAServiceOverflow(t *testing.T) {
 	require.Len(t, totals, traffic.MaxServiceIDs+1+16_000)
 	require.EqualValues(t, 100, totals[traffic.Series{Service: "flood", Name: traffic.OverflowName}].Bins[0])
 	require.EqualValues(t, 2, totals[traffic.Series{Service: "wide", Name: "0"}].Bins[0])
+}
+
+func TestLongNamesStayWithinTheSizeLimit(t *testing.T) {
+	const sizeLimit, spanCount = 1 << 20, 20_000
+	for name, serviceSize := range map[string]int{"short services": 8, "long services": 256} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 2)
+			c.sizeLimit = sizeLimit
+			n, restarted := c.addNode(traffic.MaxSeriesLimit), c.shards[0][1]
+			addSpans := func() {
+				for index := range spanCount {
+					n.addSpan(fmt.Sprintf("%0*d", serviceSize, index%10), fmt.Sprintf("%0256d", index), 0)
+				}
+			}
+			addSpans()
+			c.isLogSlow = true
+			n.sendReports(false)
+			c.isLogSlow = false
+			for _, r := range c.shards[0] {
+				r.journalSize += largeSizeLimit
+				require.NoError(t, r.CompactRows(r, c.now, c.now))
+			}
+			require.NoError(t, restarted.Load(restarted))
+			c.nameCounters(c.shards[0])
+
+			totals := c.readTotals()
+			require.Equal(t, totals, restarted.readTotals(t))
+			for round := range uint64(3) {
+				require.LessOrEqual(t, restarted.numbering.Count*counterSize+restarted.names.Len(), sizeLimit)
+				var countedSpans uint64
+				for series, counts := range totals {
+					countedSpans += counts.Bins[0]
+					require.True(t, serviceSize > 8 || series.Service != model.OtherServices)
+				}
+				require.Equal(t, (round+1)*spanCount, countedSpans)
+				addSpans()
+				totals = n.reportSpans()
+			}
+
+			for range lifetimePeriodCount + 1 {
+				c.now = c.now.Add(periodLength)
+				n.addSpan("shop", "get", 0)
+				totals = n.reportSpans()
+			}
+			require.Contains(t, totals, traffic.Series{Service: "shop", Name: "get"})
+			require.Less(t, restarted.size, sizeLimit/100, "the idle counters expire")
+		})
+	}
 }
 
 func TestOnlyIdleSeriesExpire(t *testing.T) {

@@ -6,7 +6,8 @@
 //
 // Each traffic.ID has a counter, whose number is its index. A new one is unnamed, and hidden from reads, until the
 // leader has read its example. Counters with equal names are one series. An ID for which the table has no room gets the
-// number of its service's overflow counter or, without room for that, of model.OtherServices. So the totals are exact.
+// number of its service's overflow counter or, without room for that, of model.OtherServices. Names for which it has no
+// room are replaced in the same order. So the totals are exact.
 package counters
 
 import (
@@ -28,6 +29,8 @@ const (
 	// These estimates of memory, in bytes, decide which series overflow, so they are part of the format.
 	counterSize = 120
 	serviceSize = 32
+	// reservedNameSize is added for an unnamed counter. It exceeds the size of the names of model.OtherServices.
+	reservedNameSize = 48
 
 	pageLength = 256
 )
@@ -99,8 +102,8 @@ type table struct {
 	// pending belongs to the last counters. unnamedFrom is its lowest anchor, or zero.
 	pending     []pendingName
 	unnamedFrom model.Time
-	// size is the sum of the estimates of memory.
-	size int
+	// size is the sum of the estimates of memory, and sizeLimit that of the last report.
+	size, sizeLimit int
 }
 
 func newTable() *table {
@@ -154,7 +157,8 @@ func (t *table) addCounter(declaration *traffic.Declaration, anchor model.Time) 
 	t.getDescription(number).id, t.getCounter(number).usedIn = declaration.ID, getPeriod(anchor)
 	t.services[declaration.Service], t.numbers[declaration.GetHash()] = owner, int32(number)
 	t.numbering = model.TrafficNumbering{Count: number + 1, Digest: t.numbering.Digest + t.getDigestTerm(number)}
-	t.pending, t.size = append(t.pending, pendingName{declaration.Example, anchor}), t.size+counterSize
+	t.pending = append(t.pending, pendingName{declaration.Example, anchor})
+	t.size += counterSize + reservedNameSize
 	t.holdAnchor(anchor)
 	return number
 }
@@ -165,11 +169,12 @@ func (t *table) holdAnchor(anchor model.Time) {
 	}
 }
 
-// findOrAddCounter returns the number of the counter that gets the counts of declaration. The last quarter of sizeLimit
-// is for overflow counters. isFinal is false if a declaration with an example may get another number.
-func (t *table) findOrAddCounter(
-	declaration traffic.Declaration, anchor model.Time, sizeLimit int,
-) (number int, isFinal bool) {
+// getOwnSizeLimit returns the size up to which a series gets its own name. The rest is for overflow counters.
+func (t *table) getOwnSizeLimit() int { return t.sizeLimit - t.sizeLimit/4 }
+
+// findOrAddCounter returns the number of the counter that gets the counts of declaration. isFinal is false if a
+// declaration with an example may get another number.
+func (t *table) findOrAddCounter(declaration traffic.Declaration, anchor model.Time) (number int, isFinal bool) {
 	if found, isKnown := t.numbers[declaration.GetHash()]; isKnown {
 		return int(found), true
 	}
@@ -177,20 +182,21 @@ func (t *table) findOrAddCounter(
 	switch {
 	case declaration.Service == traffic.OtherServices:
 		return t.addCounter(&declaration, anchor), true
-	case t.size >= sizeLimit:
+	case t.size >= t.sizeLimit:
 		declaration.Subject, declaration.Service = traffic.OverflowSubject, traffic.OtherServices
-	case declaration.Subject == traffic.OverflowSubject, hasExample && t.size < sizeLimit-sizeLimit/4 &&
+	case declaration.Subject == traffic.OverflowSubject, hasExample && t.size < t.getOwnSizeLimit() &&
 		t.services[declaration.Service].counterCount < traffic.MaxServiceIDs:
 		return t.addCounter(&declaration, anchor), true
 	default:
 		declaration.Subject = traffic.OverflowSubject
 	}
-	number, _ = t.findOrAddCounter(declaration, anchor, sizeLimit)
+	number, _ = t.findOrAddCounter(declaration, anchor)
 	return number, hasExample
 }
 
 // addReport takes the start of the report's interval, and returns model.TrafficNumbers.Numbers.
 func (t *table) addReport(report *model.TrafficReport, start model.Time, sizeLimit int) (replies []uint32, _ error) {
+	t.sizeLimit = sizeLimit
 	var declared []int
 	fields := traffic.Decoder{Data: report.Declarations}
 	for len(fields.Data) > 0 {
@@ -198,7 +204,7 @@ func (t *table) addReport(report *model.TrafficReport, start model.Time, sizeLim
 		if fields.Err != nil {
 			return nil, fields.Err
 		}
-		number, isFinal := t.findOrAddCounter(declaration, start, sizeLimit)
+		number, isFinal := t.findOrAddCounter(declaration, start)
 		declared, replies = append(declared, number), append(replies, 0)
 		if isFinal {
 			replies[len(replies)-1] = uint32(number + 1)
