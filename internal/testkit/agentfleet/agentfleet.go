@@ -102,7 +102,11 @@ func (f *Fleet) ListStatuses() (statuses []upstream.Status) {
 
 // Send implements loadgen.Sender.
 func (f *Fleet) Send(ctx context.Context, connection int, body []byte) loadgen.Response {
-	result, err := f.agents[connection%len(f.agents)].Export(ctx, body)
+	return newResponse(f.agents[connection%len(f.agents)].Export(ctx, body))
+}
+
+// newResponse converts the result of agent.Embedded.Export.
+func newResponse(result ingest.Acknowledgement, err error) loadgen.Response {
 	switch status.Code(err) {
 	case codes.OK:
 		return loadgen.Response{
@@ -112,7 +116,7 @@ func (f *Fleet) Send(ctx context.Context, connection int, body []byte) loadgen.R
 	case codes.Unavailable:
 		return loadgen.Response{Outcome: loadgen.OutcomeRefused, RetryDelay: ingest.RetryDelay, Err: err}
 	case codes.DeadlineExceeded:
-		return loadgen.Response{Outcome: loadgen.OutcomeUnknown, Err: err}
+		return loadgen.Response{Outcome: loadgen.OutcomeUnknown, AttemptCount: result.AttemptCount, Err: err}
 	}
 	return loadgen.Response{Outcome: loadgen.OutcomeRejected, Err: err}
 }
