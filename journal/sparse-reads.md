@@ -18,3 +18,10 @@ The figures are virtual times for a fetch of one request from each of 160 epochs
 | The holder caches the logs' directories | A call opened and decoded each epoch's index in sequence, for up to 1 s. It returns after another second, and its successor read the remaining ones again. | 0.45 s, calculated |
 | Eight extractions for each core, instead of for each node | Eight at 1,000 a second means 8 ms each, of which 0.3 ms is CPU time | 0.15 s |
 | The cache of definitions may take 128 MiB instead of 32 | One dictionary can have 32 MiB, and a backlog reads several | Not timed |
+
+Two more delays were in the reader. Both are measured in virtual time.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The fragments of a [slow holder](slow-holders.md) went to the other copy only in the next round, after all other holders had finished | They move at once | 14.7 s | 9.7 s |
+| A holder that was still answering after the round's 15 s counted as failed. For 30 s, that node's assembly then asked the follower for summaries, which it must derive from its log. | It counts as slow, which only reads of fragments consider | Summaries from the follower | From the writer |

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -113,6 +114,8 @@ type pendingFragment struct {
 	result, table *[]byte
 }
 
+func (f pendingFragment) isAnswered() bool { return *f.result != nil }
+
 func comparePending(a, b pendingFragment) int {
 	if order := comparePosition(&a.key, &b.key); order != 0 {
 		return order
@@ -159,7 +162,7 @@ func (r *fragmentRead) listPendingStreams(current *state.State) ([]*state.Stream
 		stream, remaining := current.Streams[id], pending[:0]
 		for _, fragment := range pending {
 			switch {
-			case *fragment.result != nil:
+			case fragment.isAnswered():
 			case fragment.key.Epoch < watermark:
 				return nil, ErrReleased
 			case r.isTooLarge.Load():
@@ -180,20 +183,24 @@ func (r *fragmentRead) readFromHolder(ctx context.Context, peer transport.Peer, 
 	for _, id := range streams {
 		fragments = append(fragments, r.pending[id]...)
 	}
+	fragments = slices.DeleteFunc(fragments, pendingFragment.isAnswered)
 	slices.SortFunc(fragments, comparePending)
-	remainingSize := r.getSizeShare(len(streams), len(fragments))
+	remainingSize, hasProgress := r.getSizeShare(len(streams), len(fragments)), false
 	for chunk := range slices.Chunk(fragments, maxFragmentsPerCall) {
 		for isPartial := true; isPartial && len(chunk) > 0 && !r.isTooLarge.Load(); {
 			var err error
 			startTime, requestedCount := time.Now(), len(chunk)
 			isPartial, err = r.readFragments(ctx, peer, chunk, &remainingSize)
+			if hasProgress && err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return errSlowHolder
+			}
 			if err != nil {
 				return err
 			}
-			chunk = slices.DeleteFunc(chunk, func(fragment pendingFragment) bool { return *fragment.result != nil })
-			isSlow := r.holders.addCall(peer.Node, requestedCount-len(chunk), time.Since(startTime))
-			if isSlow {
-				return nil // The next round takes the remaining fragments from another copy.
+			chunk = slices.DeleteFunc(chunk, pendingFragment.isAnswered)
+			hasProgress = hasProgress || len(chunk) < requestedCount
+			if r.holders.addCall(peer.Node, requestedCount-len(chunk), time.Since(startTime)) {
+				return errSlowHolder
 			}
 		}
 	}

@@ -66,29 +66,54 @@ func (s *Service) runRead(ctx context.Context, read streamRead) error {
 				return err
 			}
 		}
-		streamsByHolder := map[model.NodeID][]model.StreamID{}
-		_, readsFragments := read.(*fragmentRead)
-		for _, stream := range pending {
-			if copies := s.rankCopies(state, stream, readsFragments); len(copies) > 0 {
-				// The first round's failure has already moved an unreachable holder to the end.
-				holder := copies[max(round-1, 0)%len(copies)].Node
-				streamsByHolder[holder] = append(streamsByHolder[holder], stream.ID)
-			}
-		}
+		streamsByHolder := s.assignHolders(state, read, pending, round)
 		if backoff := drawRetryBackoff(read, len(streamsByHolder)); round > 0 && backoff > 0 {
 			_ = host.Sleep(ctx, backoff) // The next round reports the end of ctx.
 		}
-		timeout := min(minReadTimeout<<min(round, 8), maxReadTimeout)
-		var calls sync.WaitGroup
-		for holder, streams := range transport.PaceFanOut(ctx, streamsByHolder) {
-			calls.Go(func() {
-				_ = s.callHolder(ctx, state, holder, timeout, func(ctx context.Context, peer transport.Peer) error {
-					return read.readFromHolder(ctx, peer, streams)
-				})
-			})
-		}
-		calls.Wait()
+		s.callHolders(ctx, state, read, streamsByHolder, round)
 	}
+}
+
+// assignHolders returns the IDs of streams, by the holder that round asks for them.
+func (s *Service) assignHolders(
+	current *state.State, read streamRead, streams []*state.Stream, round int,
+) map[model.NodeID][]model.StreamID {
+	streamsByHolder := map[model.NodeID][]model.StreamID{}
+	_, readsFragments := read.(*fragmentRead)
+	for _, stream := range streams {
+		if copies := s.rankCopies(current, stream, readsFragments); len(copies) > 0 {
+			// The first round's failure has already moved an unreachable holder to the end.
+			holder := copies[max(round-1, 0)%len(copies)].Node
+			streamsByHolder[holder] = append(streamsByHolder[holder], stream.ID)
+		}
+	}
+	return streamsByHolder
+}
+
+// callHolders performs a round. The streams of a slow holder move to their other copies without waiting for its end.
+func (s *Service) callHolders(
+	ctx context.Context, current *state.State, read streamRead, streamsByHolder map[model.NodeID][]model.StreamID,
+	round int,
+) {
+	timeout := min(minReadTimeout<<min(round, 8), maxReadTimeout)
+	var calls sync.WaitGroup
+	for holder, ids := range transport.PaceFanOut(ctx, streamsByHolder) {
+		calls.Go(func() {
+			err := s.callHolder(ctx, current, holder, timeout, func(ctx context.Context, peer transport.Peer) error {
+				return read.readFromHolder(ctx, peer, ids)
+			})
+			if !errors.Is(err, errSlowHolder) || ctx.Err() != nil {
+				return
+			}
+			s.slowHolders.addFailure(holder)
+			streams := make([]*state.Stream, len(ids))
+			for index, id := range ids {
+				streams[index] = current.Streams[id]
+			}
+			s.callHolders(ctx, current, read, s.assignHolders(current, read, streams, round), round)
+		})
+	}
+	calls.Wait()
 }
 
 // rankCopies returns the stream's copies with the holder of its tail first, and those on unreachable nodes last.
@@ -124,7 +149,7 @@ func (s *Service) callHolder(
 	})
 	defer watchdog.Stop()
 	err := call(callContext, peer)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errSlowHolder) {
 		if errors.Is(callContext.Err(), context.Canceled) {
 			err = fmt.Errorf("no answer to a probe within %v, or a stalled disk: %w", probeTimeout, err)
 		}
