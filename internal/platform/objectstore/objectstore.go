@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path"
 	"time"
@@ -62,5 +63,12 @@ func checkDirectory(ctx context.Context, store host.ObjectStore, directory strin
 	if err == nil {
 		err = store.DeleteBefore(ctx, directory, "1")
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// Every upload begins with such a read.
+	if _, err := store.ReadRange(ctx, directory+"/1", 0, 1); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read a missing object, which on S3 needs s3:ListBucket for the whole bucket: %w", err)
+	}
+	return nil
 }

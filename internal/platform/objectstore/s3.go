@@ -27,6 +27,9 @@ const (
 	attemptCount           = 3
 )
 
+// errTruncated is the error of a read beyond the end of an object.
+var errTruncated = fmt.Errorf("the object is too short: %w", io.EOF)
+
 type bucketStore struct {
 	client         minio.Core
 	bucket, prefix string
@@ -72,6 +75,8 @@ func (s *bucketStore) describeError(action, name string, err error) error {
 		return nil
 	case response.Code == minio.NoSuchKey:
 		err = errMissing
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		err = errTruncated
 	case status == 0 || status >= http.StatusInternalServerError || status == http.StatusTooManyRequests:
 		err = fmt.Errorf("%s is %w: %w", s.client.EndpointURL(), ErrUnavailable, err)
 	default:
@@ -99,13 +104,20 @@ func (s *bucketStore) ReadRange(ctx context.Context, name string, offset int64, 
 	if err := options.SetRange(offset, offset+int64(size)-1); err != nil {
 		return nil, err
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
 	if err != nil {
 		return nil, s.describeError("read", name, err)
 	}
 	defer body.Close()
+	// S3 shortens a range that ends beyond the object. info.Size is the Content-Length, or -1.
+	if 0 <= info.Size && info.Size < int64(size) {
+		return nil, fmt.Errorf("read %s/%s: %w", s.GetURL(), name, errTruncated)
+	}
 	data := make([]byte, size)
 	_, err = io.ReadFull(body, data)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF // The connection has ended, not the object.
+	}
 	return data, s.describeError("read", name, err)
 }
 
