@@ -45,9 +45,14 @@ func TestAuditLogNamesTheClientOfEachChangeAndEachReadOfSpans(t *testing.T) {
 	c := startSecureCluster(t, "--audit-log", path)
 	node, id, filter := c.Nodes[0], harness.NewTraceID(1).String(), `{ .card = "`+confidentialText+`" }`
 	bucket := api.FormatTime(c.WaitUntilSealed(node.SendSpans(harness.Span{Trace: harness.NewTraceID(1)})).Start)
-	// `flowdedup up` repeats this request until the nodes have started.
-	require.Contains(t, takeAuditLines(t, path),
-		auditLine{string(node.ID), "change", "anonymous", "POST", "/api/v1/cluster", nil, nil, 200})
+	lines := takeAuditLines(t, path)
+	creation := auditLine{string(node.ID), "change", "anonymous", "POST", "/api/v1/cluster", nil, nil, 200}
+	require.Contains(t, lines, creation)
+	// `flowdedup up` repeats this request until the nodes have started. No other request has a line.
+	for _, line := range lines {
+		creation.Status = line.Status
+		require.Equal(t, creation, line)
+	}
 
 	for _, route := range []string{
 		"/api/v1/traces/" + id, "/api/v1/traces/" + id + "/late", "/api/v1/buckets/" + bucket + "/representatives",

@@ -78,7 +78,7 @@ func FuzzScan(f *testing.F) {
 	})
 }
 
-// checkStoredTraces requires that each storedData trace has the scanned span IDs and labels. It returns all traces.
+// checkStoredTraces requires that each stored trace has the scanned span IDs and labels. It returns all traces.
 func checkStoredTraces(t *testing.T, request []byte, rules model.EpochRules, spans []scannedSpan) (storedData []byte) {
 	expected := map[model.TraceID]map[[3]uint64]bool{}
 	for _, span := range spans {
@@ -128,6 +128,8 @@ func checkRendering(t *testing.T, storedData []byte) (document []byte) {
 	require.True(t, json.Valid(document) && utf8.Valid(document), "%q", document)
 	if len(storedData) > 0 {
 		require.LessOrEqual(t, len(document), otlpjson.MeasureJSON(storedData))
+	} else {
+		require.JSONEq(t, `{"resourceSpans":[]}`, string(document))
 	}
 	again, err := otlpjson.AppendJSON(nil, transcodeDocument(t, string(document)))
 	require.NoError(t, err)
