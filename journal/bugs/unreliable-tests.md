@@ -32,3 +32,16 @@ wrote to the same disk. The black-box tests now run before the parallel stages.
 
 `TestShortPartitionOfTheLeaderAndANonVoterCountsAsRefusal` failed in 31 of 600 runs, when the partition began just as a state arrived. The refusal began at the node's own
 reading after that. It now begins 100 ms earlier, and the test's conditions are unchanged.
+
+## A rolled-back replica led from its old state
+
+`TestRolledBackGroupContinuesFromRunningMember` failed in about 1 of 150 runs, through a fault of the product. A restarted metadata replica skipped its witnesses if a majority of
+its group was already validated. If all three had old disks, it could then become the first leader before it had seen a newer record, and the cluster forgot the later streams.
+It now waits for the witnesses until a leader has answered its process, which a majority that has kept running does at once.
+`TestRolledBackReplicaThatReachesNoWitnessLeadsFromNoOldState` failed in every run without the fix.
+
+## Values that were damaged only in the log
+
+`TestMergeUsesNoReplicaWhoseMissingEntriesReadADamagedKey` failed, and a test of `readAfterDamage` hung. A follower's applied rows are synced only with its next log entry, so
+`writeRandomValues` could leave a value out of the blob files, and the test then damaged a released entry. The fixture now waits until every replica has applied the values.
+An independent check found every user of it as strict as before: no assertion changed, and the intended damage now occurs in every run. `WaitForExit` has a timeout.

@@ -68,8 +68,7 @@ type Placement struct {
 	// names such a node has its old address. Store IDs are ignored.
 	Readded []Peer
 	// ListPendingWitnesses, if set, returns the nodes that may know a newer placement than this one. While there
-	// are any, only a majority of current voters validates a restarted replica. It is called after
-	// StateMachine.Load, and must not block.
+	// are any, a restarted replica is not validated. It is called after StateMachine.Load, and must not block.
 	ListPendingWitnesses func() []model.NodeID
 }
 

@@ -176,8 +176,8 @@ func (r *replica) findObstacle(results probeResults) string {
 	if results.mayLackCommittedEntries() {
 		return ", because emptied or damaged disks may have held committed entries that no intact replica has"
 	}
-	// A change of the membership needs a majority, so one of a current majority would know of it.
-	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil && !results.hasCurrentQuorum() {
+	// A current majority is no substitute: its replicas may have old disks too, and this one could become their leader.
+	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil {
 		if pending := listWitnesses(); len(pending) > 0 {
 			return fmt.Sprintf(" by nodes %v, which may know a newer placement", pending)
 		}

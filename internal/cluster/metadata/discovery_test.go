@@ -155,6 +155,27 @@ func TestRolledBackGroupContinuesFromRunningMember(t *testing.T) {
 	})
 }
 
+func TestRolledBackReplicaThatReachesNoWitnessLeadsFromNoOldState(t *testing.T) {
+	t.Parallel()
+	for delay := 100 * time.Millisecond; delay < 2*time.Second; delay *= 2 {
+		runClusterTest(t, 5, func(c *testCluster) {
+			c.startNodes(c.nodes...)
+			rollBackFounders := c.backUpFounders()
+			stream := c.openStream(c.nodes[3], c.nodes[4])
+			time.Sleep(2 * time.Second)
+			rollBackFounders()
+			for _, witness := range c.nodes[3:] {
+				c.world.Partition(c.nodes[0].server, witness.server)
+			}
+			// The preferred leader finishes a discovery round before the other replicas have a newer record.
+			c.nodes[0].start()
+			time.Sleep(delay)
+			c.startNodes(c.nodes[1:3]...)
+			require.Contains(c, c.nodes[1].GetState().Streams, stream.ID, "delay %s", delay)
+		})
+	}
+}
+
 func TestMissingWitnessIsDeclaredLostThroughAnyNode(t *testing.T) {
 	t.Parallel()
 	for _, operatorIndex := range []int{0, 3} {

@@ -167,8 +167,14 @@ func (n *Node) Crash() {
 // IsExiting reports whether a task of the running instance has failed.
 func (n *Node) IsExiting() bool { return n.GetInstance().lifetime.Err() != nil }
 
-// WaitForExit returns the error with which the running instance stops by itself.
+// WaitForExit returns the error with which the running instance stops by itself. After a timeout it fails the test.
 func (n *Node) WaitForExit() error {
+	n.cluster.t.Helper()
+	select {
+	case <-n.GetInstance().lifetime.Done():
+	case <-time.After(waitTimeout):
+		n.cluster.t.Fatalf("timed out after %v waiting until %s exits", waitTimeout, n.Node)
+	}
 	defer n.Machine.Crash()
 	defer n.instance.Store(nil)
 	return n.GetInstance().tasks.Wait()
