@@ -37,6 +37,9 @@ const (
 	maxReadCount   = 128
 )
 
+// readTimeout ends a read that the store never answers. The search for links has no deadline of its own.
+const readTimeout = time.Minute
+
 // Config holds the dependencies of a Service.
 type Config struct {
 	Objects   host.ObjectStore

@@ -115,5 +115,7 @@ func (s *Service) readRange(ctx context.Context, name string, offset int64, size
 	}
 	defer s.readSlots.Release(1)
 	s.config.Gate.YieldToRequests()
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	return s.config.Objects.ReadRange(ctx, name, offset, size)
 }
