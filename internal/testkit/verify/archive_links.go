@@ -11,13 +11,13 @@ import (
 	"flowdedup/internal/testkit/loadgen"
 )
 
-// archivedLinkTimeout is the time within which a link into the archive is followed.
-const archivedLinkTimeout = 10 * time.Minute
+// MaxArchivedLinkDelay is the time within which a link into the archive is followed.
+const MaxArchivedLinkDelay = 10 * time.Minute
 
 // checkArchivedLinks reads the buckets again until their groups have the targets that the archive has. The later checks
 // of the records then cover those members. The run must not exceed a bucket's budget of lookups.
 func (v *verifier) checkArchivedLinks(ctx context.Context, archive *apiArchive, outcomes outcomeTable) {
-	deadline := time.Now().Add(min(archivedLinkTimeout, v.config.SealTimeout))
+	deadline := time.Now().Add(v.config.ArchivedLinkTimeout)
 	for _, bucket := range v.listBuckets() {
 		err := retryUntil(ctx, time.Until(deadline), func() error {
 			if bucket.startMs < v.retainedFromMs || v.findLackingGroup(bucket, archive, outcomes) == nil {

@@ -32,6 +32,8 @@ type Config struct {
 	HasArchive   bool          `name:"archive" help:"Wait for the lookback. Check archived traces and the links to them."`
 	HasPins      bool          `name:"pins" help:"Read and pin a trace by ID each second, and check both."`
 
+	// ArchivedLinkTimeout defaults to the lesser of SealTimeout and MaxArchivedLinkDelay.
+	ArchivedLinkTimeout time.Duration `kong:"-"`
 	// WaitForSpools must be set if the endpoints are agents with spools. It follows the load, and returns once those are
 	// empty.
 	WaitForSpools func() `kong:"-"`
@@ -80,6 +82,7 @@ func FetchSettings(ctx context.Context, load *loadgen.Config, config *Config) er
 func (c *Config) applyDefaults(ctx context.Context, load loadgen.Config) error {
 	c.Deadline = cmp.Or(c.Deadline, 2*time.Minute)
 	c.SealTimeout = cmp.Or(c.SealTimeout, 10*time.Minute)
+	c.ArchivedLinkTimeout = cmp.Or(c.ArchivedLinkTimeout, min(c.SealTimeout, MaxArchivedLinkDelay))
 	c.MaxSaveDelay = cmp.Or(c.MaxSaveDelay, 2*time.Minute)
 	c.SampleSize = cmp.Or(c.SampleSize, 1000)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -140,7 +140,7 @@ func runScenario(parameters scenario, injectFaults func(*cluster), logger *slog.
 
 	verification := verify.Config{HasFaults: true, SealTimeout: progressTimeout, MaxSaveDelay: maxFaultDuration}
 	verification.HasKeepRules = load.Seed%3 == 0
-	verification.HasArchive = parameters.Archive != nil
+	verification.HasArchive, verification.ArchivedLinkTimeout = parameters.Archive != nil, verify.MaxArchivedLinkDelay
 	verification.IsWorking = func(address string) bool {
 		return slices.ContainsFunc(c.listMembers(), func(s *server) bool { return s.addresses.API == address })
 	}
