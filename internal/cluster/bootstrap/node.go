@@ -42,6 +42,8 @@ type Node struct {
 	phase atomic.Int32
 	// record is nil until the node belongs to a cluster.
 	record atomic.Pointer[Record]
+	// recordLock has an element during replaceRecord. A sync.Mutex that is held during a write would stop virtual time.
+	recordLock chan struct{}
 	// startCopy is the file stateCopyFileName as of the start, until this process replaces it, or nil.
 	startCopy atomic.Pointer[stateCopy]
 	// witnessCopyVersion is the highest CopyVersion in the discovery messages of this cluster.
@@ -80,7 +82,7 @@ type Node struct {
 
 // Open reads the data directory. It fails if that may not take part in its cluster.
 func Open(config *Config, member Membership) (*Node, error) {
-	n := &Node{config: config, member: member, isBound: make(chan struct{})}
+	n := &Node{config: config, member: member, isBound: make(chan struct{}), recordLock: make(chan struct{}, 1)}
 	n.announcements.entries = map[model.NodeID]Announcement{}
 	if err := n.loadDirectory(); err != nil {
 		return nil, err

@@ -206,9 +206,7 @@ func (n *Node) refreshRecord(ctx context.Context) error {
 func (n *Node) MaintainRecord(ctx context.Context) error {
 	for host.Sleep(ctx, RediscoveryInterval) == nil {
 		current := n.member.GetState()
-		if current.Version > n.record.Load().Version {
-			n.replaceRecord(NewRecord(current))
-		}
+		n.StoreRecord(current)
 		// A member that is down may have continued the cluster without this leader, or may not know its address.
 		isSuspect := n.member.IsLeader() &&
 			slices.ContainsFunc(current.ListMembers(), func(m *state.Member) bool { return m.IsDown })

@@ -90,11 +90,24 @@ func (n *Node) setRecord(record *Record) {
 	n.record.Store(record)
 }
 
-// replaceRecord stores a newer record. The previous one still identifies the cluster, so a failed
+// StoreRecord returns once this node's disk has a record that is as new as current, or the write has failed.
+func (n *Node) StoreRecord(current *state.State) {
+	if previous := n.record.Load(); previous != nil && current.Version > previous.Version {
+		n.replaceRecord(NewRecord(current))
+	}
+}
+
+// replaceRecord stores record if it is newer. The previous one still identifies the cluster, so a failed
 // write is not fatal.
 func (n *Node) replaceRecord(record *Record) {
+	n.recordLock <- struct{}{}
+	defer func() { <-n.recordLock }()
+	previous := n.record.Load()
+	if record.Version <= previous.Version {
+		return
+	}
 	defer n.setRecord(record)
-	if record.hasSameContent(n.record.Load()) {
+	if record.hasSameContent(previous) {
 		return
 	}
 	if err := n.config.GetDirectory().WriteRecord(record, n.GetIncarnationID()); err != nil {

@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/host"
+	"flowdedup/internal/platform/model"
 )
 
 // The members outside the metadata group store a copy of the state. It is used only if neither the leader's replica
@@ -113,20 +114,18 @@ func (c *Config) replaceStateCopy(current *state.State) error {
 // FetchStateCopy returns the newest copy of this node, of its known peers and of the members that those copies list.
 // Its Version is zero if there is none.
 func (n *Node) FetchStateCopy(ctx context.Context) (*state.State, error) {
-	newest, record := &state.State{}, n.GetRecord()
-	members := n.AddDiscoveredPeers(record.BuildState()).ListMembers()
+	newest := &state.State{}
+	members := n.AddDiscoveredPeers(n.GetRecord().BuildState()).ListMembers()
 	for {
-		responses := selectIncarnation(transport.CallEach(ctx, members, state.PeerCallTimeout, n.identifyMember),
-			n.GetIncarnationID())
+		responses := n.identifyMembers(ctx, members)
 		if len(responses) == 0 {
 			return nil, errors.New("no member is reachable")
 		}
-		record = findNewestRecord(append(slices.Clip(responses), &discoverResponse{Record: record}))
 		source := slices.MaxFunc(responses, func(a, b *discoverResponse) int {
 			return cmp.Compare(a.CopyVersion, b.CopyVersion)
 		})
 		if source.CopyVersion <= newest.Version {
-			break
+			return newest.Clone(), nil
 		}
 		stored, err := stateCopyMethod.CallWithTimeout(ctx, SnapshotTimeout, n.config.Transport, source.Self.GetPeer(),
 			&transport.Empty{})
@@ -138,13 +137,23 @@ func (n *Node) FetchStateCopy(ctx context.Context) (*state.State, error) {
 		}
 		members = append(n.LocateMembers(newest).ListMembers(), &n.config.Self)
 	}
-	newest = newest.Clone()
-	record.RestoreLaterSettings(newest)
-	return newest, nil
+}
+
+// identifyMembers returns the responses of the reachable members that belong to this node's incarnation.
+func (n *Node) identifyMembers(ctx context.Context, members []*state.Member) []*discoverResponse {
+	responses := transport.CallEach(ctx, members, state.PeerCallTimeout, n.identifyMember)
+	return selectIncarnation(responses, n.GetIncarnationID())
+}
+
+// FetchNewestRecord returns the newest record of this node and of those of nodes that respond.
+func (n *Node) FetchNewestRecord(ctx context.Context, current *state.State, nodes []model.NodeID) *Record {
+	responses := n.identifyMembers(ctx, n.LocateMembers(current).LookUpMembers(nodes))
+	return findNewestRecord(append(responses, &discoverResponse{Record: n.GetRecord()}))
 }
 
 // RestoreLaterSettings overwrites the limits, identity and overrides of state, and adds to its losses, if r is
-// newer. The record is stored at each change, so an earlier retention never returns. state must be a clone.
+// newer. The record is stored at each change, so an earlier retention never returns, and no erasure is undone.
+// state must be a clone.
 func (r *Record) RestoreLaterSettings(state *state.State) {
 	later := r.Configuration
 	if state.Version != 0 && r.Version > state.Version {

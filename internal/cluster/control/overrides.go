@@ -9,17 +9,21 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// Overrides holds the operators' drains and service limits. It is part of the cluster record, which every node stores
-// at each change, so that a recovery from an older state keeps them.
+// Overrides holds the results of operators' commands that state.Configuration lacks. It is part of the cluster record,
+// which every node stores at each change, so that a recovery from an older state keeps them.
 type Overrides struct {
 	// Both lists are in ascending order of name.
 	DrainingNodes []model.NodeID       `cbor:",omitempty"`
 	ServiceLimits []ServiceLimitChange `cbor:",omitempty"`
+
+	KeepRules *model.KeepRules `cbor:",omitempty"`
+	Masking   *model.Masking   `cbor:",omitempty"`
+	Erasures  *model.Erasures  `cbor:",omitempty"`
 }
 
-// GetOverrides returns the drains and service limits that operators have set in current.
+// GetOverrides returns those of state.
 func GetOverrides(state *state.State) *Overrides {
-	current := &Overrides{}
+	current := &Overrides{KeepRules: state.KeepRules, Masking: state.Masking, Erasures: state.Erasures}
 	for _, member := range state.ListMembers() {
 		if member.IsDraining {
 			current.DrainingNodes = append(current.DrainingNodes, member.Process.Node)
@@ -35,6 +39,7 @@ func GetOverrides(state *state.State) *Overrides {
 
 // SetOverrides replaces those of state, which must be a clone.
 func SetOverrides(state *state.State, later *Overrides) {
+	state.KeepRules, state.Masking, state.Erasures = later.KeepRules, later.Masking, later.Erasures
 	for node := range state.Members {
 		markDraining(state, node, slices.Contains(later.DrainingNodes, node))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -25,6 +26,9 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	current, record := s.machine.getState(), s.Bootstrap.FindRecord()
 	if current.Version == 0 {
 		current = record.BuildState()
+	} else if s.GetState().Version == 0 {
+		// The replicas that have elected this one may have fetched a witness's record first.
+		record = s.Bootstrap.FetchNewestRecord(ctx, current, current.MetadataGroup.Voters)
 	}
 	if s.Clock.GetReading() == 0 {
 		if err := s.Clock.Start(ctx, s.Bootstrap.LocateMembers(current)); err != nil {
@@ -69,7 +73,7 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 	s.config.Logger.Warn("continuing after a forced reconfiguration of the metadata group", "version", current.Version)
 	s.Clock.AdvanceTo(clock.ConvertToReading(current.Time))
 	current = current.Clone()
-	s.Bootstrap.GetRecord().RestoreLaterSettings(current)
+	s.Bootstrap.FetchNewestRecord(ctx, current, slices.Sorted(maps.Keys(current.Members))).RestoreLaterSettings(current)
 	current.StartTerm(rand.Uint64(), true)
 	current.Version += bootstrap.RecoveryVersionGap
 	current.LastStreamID += recoveryStreamIDGap

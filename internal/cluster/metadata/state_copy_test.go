@@ -281,3 +281,51 @@ func TestStaleCopyWithANewerRecordKeepsItsLossRange(t *testing.T) {
 		require.NotEmpty(c, state.Losses)
 	})
 }
+
+// changePersonalDataSettings adds an erasure and a keep rule, and enables masking.
+func (c *testCluster) changePersonalDataSettings(node *testNode) error {
+	return errors.Join(node.Admin.AddErasure(c.newContext(), model.Erasure{TraceIDs: []model.TraceID{{1}}}),
+		node.Admin.ChangeKeepRule(c.newContext(), control.KeepRuleChange{ID: 1, Name: "all", Filter: "{}", MaxPerSecond: 1}),
+		node.Admin.ChangeMasking(c.newContext(), control.MaskingChange{IsEnabled: new(true)}))
+}
+
+func (c *testCluster) requirePersonalDataSettings(recovered *state.State) {
+	require.NotZero(c, bootstrap.CountRecoveries(recovered.Version))
+	require.Len(c, recovered.Erasures.ListErasures(), 1)
+	require.Len(c, recovered.KeepRules.ListRules(), 1)
+	require.Equal(c, &model.Masking{IsEnabled: true}, recovered.Masking)
+}
+
+func TestStaleCopyKeepsALaterErasureKeepRuleAndMasking(t *testing.T) {
+	t.Parallel()
+	runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+		c.requirePersonalDataSettings(c.recoverFromStaleCopy(survivors, lost, func() error {
+			return c.changePersonalDataSettings(survivors[0])
+		}))
+	})
+}
+
+func TestOneMembersRecordKeepsAnErasureKeepRuleAndMasking(t *testing.T) {
+	t.Parallel()
+	for _, isRolledBack := range []bool{true, false} {
+		for index := range 3 {
+			runLostMetadataTest(t, func(c *testCluster, survivors []*testNode, lost []model.NodeID) {
+				informed := survivors[index]
+				restoreDisks := backUpNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool {
+					return n == informed
+				})...)
+				require.NoError(c, c.changePersonalDataSettings(informed))
+				informed.Bootstrap.StoreRecord(informed.GetState())
+				c.crashNodes(c.nodes...)
+				restoreDisks()
+				if isRolledBack {
+					c.startNodes(c.nodes...)
+				} else {
+					c.restartSurvivors(survivors...)
+					require.NoError(c, survivors[0].Admin.DeclareLost(c.newContext(), lost))
+				}
+				c.requirePersonalDataSettings(survivors[0].GetState())
+			})
+		}
+	}
+}

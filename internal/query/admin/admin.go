@@ -132,6 +132,7 @@ func (s *server) changeConfig(request *http.Request, output *query.ResponseStrea
 	if err != nil {
 		return err
 	}
+	s.distributeState(ctx)
 	return output.AppendJSON(describeConfig(s.config.Metadata.GetState(), s.config.Metadata.GetTime()))
 }
 

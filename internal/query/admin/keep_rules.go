@@ -125,6 +125,7 @@ func (s *server) changeKeepRule(
 	}
 	// A rule that had ended long before its removal is dropped at once.
 	candidates := slices.Concat(before.KeepRules.ListRules(), s.config.Metadata.GetState().KeepRules.ListRules())
+	s.distributeState(ctx)
 	for _, rule := range slices.Backward(candidates) {
 		if rule.ID == change.ID || change.Filter == "" && rule.Name == change.Name {
 			return output.AppendJSON(describeKeepRule(rule))

@@ -4,38 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"flowdedup/internal/cluster/control"
-	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
 )
-
-// fetchStateMethod makes a member fetch the current state.
-var fetchStateMethod = transport.Method[transport.Empty, transport.Empty]{
-	Name: "query.FetchState", Lane: transport.ControlLane,
-}
-
-func (s *server) handleFetchState(ctx context.Context, _ *transport.Empty) (*transport.Empty, error) {
-	_, err := s.config.Metadata.FetchState(ctx)
-	return &transport.Empty{}, err
-}
-
-// distributeState returns once each reachable live member has the changes that were committed before the call.
-func (s *server) distributeState(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, member := range s.config.Metadata.GetState().Members {
-		if member.IsLive() {
-			// A member that does not answer gets the state with its next heartbeat, or loses its lease.
-			calls.Go(func() { _, _ = fetchStateMethod.Call(ctx, s.config.Transport, member.GetPeer(), &transport.Empty{}) })
-		}
-	}
-	calls.Wait()
-}
 
 func describeMasking(config *api.Config, masking *model.Masking) {
 	config.Mask, config.MaskExemptKeys = api.MaskNone, []string{}
@@ -73,6 +47,5 @@ func (s *server) applyMasking(ctx context.Context, change control.MaskingChange,
 	if err != nil {
 		return fmt.Errorf("change the masking: %w", err)
 	}
-	s.distributeState(ctx)
 	return nil
 }

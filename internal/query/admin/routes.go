@@ -43,6 +43,7 @@ type Commands interface {
 // Bootstrap is the part of bootstrap.Node that this package uses.
 type Bootstrap interface {
 	GetLastKnownState() *state.State
+	StoreRecord(current *state.State)
 	CreateCluster(ctx context.Context) error
 }
 

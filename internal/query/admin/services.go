@@ -80,6 +80,7 @@ func (s *server) changeServiceLimit(request *http.Request, output *query.Respons
 	if err := s.config.Commands.SetServiceLimit(ctx, change); err != nil {
 		return fmt.Errorf("change the limit of service %q: %w", body.Service, err)
 	}
+	s.distributeState(ctx)
 	return output.AppendJSON(body)
 }
 
