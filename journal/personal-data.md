@@ -49,10 +49,16 @@ is larger than its live rows. It remembers that only in memory, which makes an o
 - The first copy held a snapshot during its proposals, which on a full disk would have kept expiry from freeing the space that they waited for.
 - The removal of a row file was not synced, and the file came back after a simulated power cut.
 
-### Limits
+### Traces of expired groups
 
-A location with references to shared resources gives only an upper bound of its end. Unreferenced bytes directly after it can therefore go unnoticed, unless the pack is replaced for another reason. Such bytes
-are traces of groups that have expired, in packs of format 5 or with large traces. Finding them exactly would read every block of the week.
+A pack outlives some of its traces, and no lookup finds those. So an erasure must notice every byte to which nothing refers. It missed three cases, and `erase status` said `complete`
+with the value in three files (`internal/store/eraser/expiry_test.go`).
+
+| Missed bytes | Fix |
+|---|---|
+| Those after a trace with references to shared resources, whose location gives only an upper bound of its end | The leader reads the references. Compact traces have none, so that reads most blocks only in packs of format 5. Replacing all such packs instead would have rewritten them at every erasure. |
+| A replacement whose traces had all expired. The purge spared every replacement, because an unfinished one has no references either. | It first lists the finished ones from the relocations. |
+| A trace that expired after the scan of the references and before the lookups | The lookups come first. A frozen pack only loses references. |
 
 ### Faults
 

@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,6 +55,21 @@ type fixture struct {
 	traces  map[model.TraceKey]*storedTrace
 	// next is the start of the next bucket.
 	next model.Time
+	// beforeStep, unless nil, is called before each step of an eraser's reads.
+	beforeStep atomic.Pointer[func()]
+}
+
+// stepContext calls fixture.beforeStep, because a read checks its context at each step.
+type stepContext struct {
+	context.Context
+	f *fixture
+}
+
+func (c stepContext) Err() error {
+	if beforeStep := c.f.beforeStep.Load(); beforeStep != nil {
+		(*beforeStep)()
+	}
+	return c.Context.Err()
 }
 
 func startFixture(t *testing.T, seed uint64) *fixture {
@@ -64,7 +80,7 @@ func startFixture(t *testing.T, seed uint64) *fixture {
 	f.Start(t, seed, func(instance *consensustest.Instance, service *registry.Service) {
 		search.Serve(service)
 		worker := eraser.New(service, registry.NewClient(instance.Transport, f), f, slog.New(slog.DiscardHandler))
-		instance.Go(worker.Run)
+		instance.Go(func(ctx context.Context) error { return worker.Run(stepContext{ctx, f}) })
 		f.shards[instance.Process.Node], f.erasers[instance.Process.Node] = service.ListShards()[0], worker
 	})
 	return f

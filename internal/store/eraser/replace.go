@@ -29,6 +29,8 @@ type pass struct {
 	erasures *erasure.Set
 	// frozenBefore is above the time of every pack that can have erased spans.
 	frozenBefore model.Time
+	// hasErasedSpans is the set of the packs in which a lookup has found any, by their original IDs.
+	hasErasedSpans map[registry.PackID]bool
 	// packs has each frozen pack of traces, by its original ID.
 	packs map[registry.PackID]*pack
 }
@@ -36,7 +38,7 @@ type pass struct {
 // pack describes the traces that refer to one pack.
 type pack struct {
 	referenceCount int
-	needsReplacing bool
+	hasUnusedBytes bool
 	// present is the pack that has them now, and extents their ranges in it.
 	present registry.PackID
 	extents extentSet
@@ -52,11 +54,16 @@ func replacePacks(
 	if err := shard.UpdateErasure(ctx, progress); err != nil {
 		return 0, err
 	}
-	p := &pass{shard: shard, client: client, frozenBefore: progress.FrozenBefore, packs: map[registry.PackID]*pack{}}
+	p := &pass{
+		shard: shard, client: client, frozenBefore: progress.FrozenBefore,
+		hasErasedSpans: map[registry.PackID]bool{}, packs: map[registry.PackID]*pack{},
+	}
 	if err := p.selectPacks(ctx, due); err != nil {
 		return 0, err
 	}
-	maps.DeleteFunc(p.packs, func(_ registry.PackID, found *pack) bool { return !found.needsReplacing })
+	maps.DeleteFunc(p.packs, func(id registry.PackID, found *pack) bool {
+		return !p.hasErasedSpans[id] && !found.hasUnusedBytes
+	})
 	for packCount = len(p.packs); len(p.packs) > 0; {
 		batch, err := p.takeLocations(ctx)
 		for index := 0; index < len(batch) && err == nil; index++ {
@@ -76,21 +83,26 @@ func replacePacks(
 }
 
 // selectPacks fills p.packs. A pack needs replacing if it has erased spans, or bytes to which nothing refers. Those may
-// be erased spans of an expired group, which no search finds.
+// be erased spans of an expired group, which no lookup finds. The lookups precede the scan of the references, so one of
+// the two notices a trace whenever it expires.
 func (p *pass) selectPacks(ctx context.Context, due []*model.Erasure) error {
+	p.erasures = erasure.NewSet(due)
+	for _, e := range due {
+		if err := p.checkErasure(ctx, e); err != nil {
+			return err
+		}
+	}
 	var lateParts []registry.Location
 	var lateIDs []model.TraceID
-	err := p.shard.VisitReferences(ctx, func(page *registry.References) {
+	err := p.shard.VisitReferences(ctx, func(snapshot *registry.Snapshot, page *registry.References) {
+		extents := snapshot.ListExtents(page.Present)
 		for index, location := range slices.Concat(page.Traces, page.LateParts) {
-			p.addReference(location, page.Present[index])
+			p.addReference(location.GetPack(), page.Present[index].GetPack(), extents[index])
 		}
 		lateParts, lateIDs = append(lateParts, page.LateParts...), append(lateIDs, page.LateIDs...)
 	})
 	if err == nil {
 		p.erasures, err = p.buildSet(ctx, due, slices.Compact(lateIDs))
-	}
-	for index := 0; index < len(due) && err == nil; index++ {
-		err = p.checkErasure(ctx, due[index])
 	}
 	if err == nil {
 		err = readBatches(ctx, p.shard, lateParts, p.checkLocations)
@@ -135,24 +147,23 @@ func readBatches[Item any](
 func checkExtents(snapshot *registry.Snapshot, packs []*pack) {
 	for _, found := range packs {
 		end, hasGap := found.extents.findEnd()
-		found.needsReplacing = found.needsReplacing || hasGap || snapshot.HasBytesAt(found.present, end)
+		found.hasUnusedBytes = hasGap || snapshot.HasBytesAt(found.present, end)
 	}
 }
 
 func compareTimes(a, b *pack) int { return cmp.Compare(a.present.GetTime(), b.present.GetTime()) }
 
-func (p *pass) addReference(original, present registry.Location) {
-	id := original.GetPack()
+func (p *pass) addReference(id, present registry.PackID, extent registry.Extent) {
 	if id.GetTime() >= p.frozenBefore {
 		return
 	}
 	found := p.packs[id]
 	if found == nil {
-		found = &pack{present: present.GetPack()}
+		found = &pack{present: present}
 		p.packs[id] = found
 	}
 	found.referenceCount++
-	found.extents.addExtent(present.GetExtent())
+	found.extents.addExtent(extent)
 }
 
 // checkErasure finds the traces of e through the trace index and the search index.
@@ -181,8 +192,8 @@ func (p *pass) checkCopies(snapshot *registry.Snapshot, traces []registry.Placem
 
 func (p *pass) checkLocations(snapshot *registry.Snapshot, locations []registry.Location) {
 	for _, location := range locations {
-		if found := p.packs[location.GetPack()]; found != nil && !found.needsReplacing {
-			found.needsReplacing = snapshot.HasErasedContent(location, p.erasures)
+		if id := location.GetPack(); id.GetTime() < p.frozenBefore && !p.hasErasedSpans[id] {
+			p.hasErasedSpans[id] = snapshot.HasErasedContent(location, p.erasures)
 		}
 	}
 }
@@ -197,7 +208,7 @@ func (p *pass) takeLocations(ctx context.Context) (batch [][]registry.Location, 
 		byPack[id] = make([]registry.Location, 0, found.referenceCount)
 		delete(p.packs, id)
 	}
-	err := p.shard.VisitReferences(ctx, func(page *registry.References) {
+	err := p.shard.VisitReferences(ctx, func(_ *registry.Snapshot, page *registry.References) {
 		for _, location := range slices.Concat(page.Traces, page.LateParts) {
 			if locations, isTaken := byPack[location.GetPack()]; isTaken {
 				byPack[location.GetPack()] = append(locations, location)

@@ -69,8 +69,7 @@ func (r *packRead) addData(location Location, references *decoder, start int, de
 	}
 	storedOffset := location.getReferencesOffset() + location.referencesSize
 	for references.hasMore() {
-		next := reference{gap: int(references.readVarint()), size: int(references.readVarint())}
-		next.offset = int(references.readVarint())
+		next := references.readReference()
 		addPiece(storedOffset, next.gap)
 		addPiece(next.offset, next.size)
 		storedOffset += next.gap

@@ -85,6 +85,10 @@ func (d *decoder) readTraceLocation(start model.Time) Location {
 // reference replaces size bytes of a location's data, after gap stored bytes, with those at offset in its pack.
 type reference struct{ gap, size, offset int }
 
+func (d *decoder) readReference() reference {
+	return reference{gap: int(d.readVarint()), size: int(d.readVarint()), offset: int(d.readVarint())}
+}
+
 // StoredTrace is a trace with the location of its link targets and its TracesData.
 type StoredTrace struct {
 	model.TraceKey

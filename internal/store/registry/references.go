@@ -31,12 +31,29 @@ func (id packID) GetTime() model.Time { return id.time }
 // CompareOffsets orders the locations of one pack.
 func (l Location) CompareOffsets(other Location) int { return l.offset - other.offset }
 
-// GetExtent returns the range of l in its pack. The end is too high if l has references to other ranges.
-func (l Location) GetExtent() (start, end int) {
-	if end = l.getReferencesOffset() + l.referencesSize; !l.isCompact {
-		end += l.size
+// Extent is a range of offsets in a pack.
+type Extent struct{ Start, End int }
+
+// ListExtents returns the bytes that each of the present locations takes in its pack.
+func (s *Snapshot) ListExtents(present []Location) []Extent {
+	var read packRead
+	extents, references := make([]Extent, len(present)), make([]decoder, len(present))
+	for index, location := range present {
+		extents[index] = Extent{location.offset, location.getReferencesOffset() + location.referencesSize}
+		if !location.isCompact {
+			extents[index].End += location.size
+			references[index].data = make([]byte, location.referencesSize)
+			read.addRange(location.pack, location.getReferencesOffset(), references[index].data)
+		}
 	}
-	return l.offset, end
+	s.copyRanges(read)
+	for index := range references {
+		for references[index].hasMore() {
+			extents[index].End -= references[index].readReference().size
+		}
+		s.recordError(references[index].err)
+	}
+	return extents
 }
 
 // ReadUnerased is Read with a snapshot that shows the traces as they are stored, and fails once ctx has ended.
@@ -77,18 +94,18 @@ type References struct {
 
 // VisitReferences passes every location in the rows of the shard to visit, at least once. The pages have different
 // snapshots, so the result is complete only for frozen packs.
-func (s *Shard) VisitReferences(ctx context.Context, visit func(*References)) error {
+func (s *Shard) VisitReferences(ctx context.Context, visit func(*Snapshot, *References)) error {
 	for _, t := range []table{headerTable, listTable, indexTable, pinnedLateTable, searchTable} {
 		for lower := newKey(t); lower != nil; {
 			var page References
 			err := s.ReadUnerased(ctx, func(snapshot *Snapshot) {
 				lower = snapshot.listReferences(lower, &page)
 				page.Present = snapshot.resolveLocations(slices.Concat(page.Traces, page.LateParts))
+				visit(snapshot, &page)
 			})
 			if err != nil {
 				return err
 			}
-			visit(&page)
 		}
 	}
 	return nil
@@ -182,8 +199,13 @@ func (s *Shard) PurgePacks(ctx context.Context, version consensus.RowVersion) (e
 	if err := s.Read(func(snapshot *Snapshot) { state = snapshot.State.Erasure }); err != nil {
 		return 0, err
 	}
+	// A replacement that is not among these may be finished, and get its references, after the scan has passed them.
+	isFinished, err := s.listReplacements(ctx)
+	if err != nil {
+		return 0, err
+	}
 	isUsed := map[packID]bool{}
-	err := s.VisitReferences(ctx, func(page *References) {
+	err = s.VisitReferences(ctx, func(_ *Snapshot, page *References) {
 		for _, location := range page.Present {
 			isUsed[location.pack], isUsed[location.pack.getEntryPack()] = true, true
 		}
@@ -197,7 +219,20 @@ func (s *Shard) PurgePacks(ctx context.Context, version consensus.RowVersion) (e
 	return state.Number, s.group.PurgeRows(ctx, version, func(blockKey []byte) bool {
 		fields := decoder{data: blockKey[1:]}
 		pack := packID{time: fields.readTime(), number: fields.readInteger()}
-		return table(blockKey[0]) == blockTable && pack.time < state.FrozenBefore && pack.number > maxReplacementNumber &&
-			!isUsed[pack]
+		isFrozen := pack.time < state.FrozenBefore && (pack.number > maxReplacementNumber || isFinished[pack])
+		return table(blockKey[0]) == blockTable && isFrozen && !isUsed[pack]
+	})
+}
+
+// listReplacements returns the set of the packs to which the relocations lead, with their entry packs.
+func (s *Shard) listReplacements(ctx context.Context) (map[packID]bool, error) {
+	packs := map[packID]bool{}
+	return packs, s.ReadUnerased(ctx, func(snapshot *Snapshot) {
+		snapshot.scanPrefix(newKey(relocationTable), func(_, relocations *decoder) bool {
+			relocations.readFlaggedTime(0)
+			pack := relocations.readLocation().pack // One command writes the whole row.
+			packs[pack], packs[pack.getEntryPack()] = true, true
+			return true
+		})
 	})
 }
