@@ -160,6 +160,7 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [emptied-groups.md](emptied-groups.md) | A group whose replicas were all emptied stopped the cluster without a remedy |
 | [lost-metadata.md](lost-metadata.md) | Restarted survivors could not recover destroyed metadata |
 | [undone-erasure.md](undone-erasure.md) | A loss of the metadata undid an erasure |
+| [export-during-erasure.md](export-during-erasure.md) | An erasure crashed the export of a partly sent trace |
 | [old-metadata-replicas.md](old-metadata-replicas.md) | Metadata replicas with old disks lost records without a mark |
 | [stale-replica-retention.md](stale-replica-retention.md) | A stale metadata replica restored an earlier `retention` |
 | [leaderless-first-cluster.md](leaderless-first-cluster.md) | A second cluster outlived `declare-lost` |

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/stored"
@@ -37,11 +39,23 @@ const (
 // errStopReading ends a read early, and is no failure.
 var errStopReading = errors.New("no more parts are needed")
 
+// errPartsChanged means that a trace is no longer divided as it was when its first parts were sent.
+var errPartsChanged = errors.New("an erasure has changed the parts of the trace")
+
 // tracePart is a TracesData with consecutive spans of trace.
 type tracePart struct {
 	trace *pendingTrace
 	index int
 	data  []byte
+	// hash is that of data without the annotations.
+	hash uint64
+}
+
+// passPart records that p, which is the next part of its trace, is delivered or skipped.
+func (p *tracePart) passPart() { p.trace.nextPart, p.trace.lastPartHash = p.trace.nextPart+1, p.hash }
+
+func (w *worker) getErasureNumber() uint64 {
+	return w.config.Metadata.GetState().Erasures.GetLastNumber()
 }
 
 // readBatch passes the unfinished parts of a prefix of traces to send. Only a large trace takes several calls. A trace
@@ -57,18 +71,16 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 	for index, trace := range traces {
 		keys[index] = trace.Member.Trace
 	}
+	w.batchErasureNumber = w.getErasureNumber()
 	var parts []tracePart
 	settings := w.config.Metadata.GetState().Settings
 	size, isSmall, isComplete := 0, traces[0].isLikelyToHang(), false
 	err := w.config.Client.VisitTraceData(ctx, w.id, keys, func(stored stored.Trace) error {
-		trace, partCount := traces[0], 0
+		trace := traces[0]
 		traces = traces[1:]
 		var sendError error
-		err := visitRequestParts(stored, func(data []byte) error {
-			if partCount++; partCount <= trace.nextPart {
-				return nil
-			}
-			if isComplete = isSmall && size > 0 && size+len(data) > smallBatchSize; isComplete {
+		partCount, err := visitUnsentParts(stored, trace, func(part tracePart) error {
+			if isComplete = isSmall && size > 0 && size+len(part.data) > smallBatchSize; isComplete {
 				return errStopReading
 			}
 			if size >= 2*batchSize {
@@ -77,10 +89,15 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 				}
 				parts, size = nil, 0
 			}
-			parts = append(parts, tracePart{trace, partCount - 1, annotatePart(data, &trace.Addition, settings)})
-			size += len(data)
+			size += len(part.data)
+			part.data = annotatePart(part.data, &trace.Addition, settings)
+			parts = append(parts, part)
 			return nil
 		})
+		if errors.Is(err, errPartsChanged) {
+			trace.nextPart, trace.partCount, trace.slowPartEnd = 0, 0, 0
+			return errStopReading
+		}
 		if err != nil && sendError == nil && !isComplete && ctx.Err() == nil {
 			w.deferUnreadable(trace, err)
 			return errStopReading // The next batch reads the unsent parts again.
@@ -104,6 +121,25 @@ func (w *worker) readBatch(ctx context.Context, traces []*pendingTrace, send fun
 		return nil
 	}
 	return err
+}
+
+// visitUnsentParts passes the parts of content from trace.nextPart on to visit, and returns the number of all parts.
+func visitUnsentParts(content stored.Trace, trace *pendingTrace, visit func(tracePart) error) (count int, err error) {
+	passedCount := trace.nextPart
+	err = visitRequestParts(content, func(data []byte) error {
+		part := tracePart{trace, count, data, xxh3.Hash(data)}
+		switch count++; {
+		case count > passedCount:
+			return visit(part)
+		case count == passedCount && part.hash != trace.lastPartHash:
+			return errPartsChanged
+		}
+		return nil
+	})
+	if err == nil && passedCount > 0 && count <= passedCount {
+		err = errPartsChanged
+	}
+	return count, err
 }
 
 // visitRequestParts divides trace into parts that fit in a request, also if they repeat a large resource. The last
@@ -157,6 +193,9 @@ func (w *worker) sendQueued(ctx context.Context) error {
 func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
 	lastTrace := parts[len(parts)-1].trace
 	for len(parts) > 0 {
+		if w.getErasureNumber() != w.batchErasureNumber {
+			return errStopReading // The next batch reads the parts without the erased content.
+		}
 		trace := parts[0].trace
 		if trace.deferral != nil {
 			parts = parts[1:]
@@ -217,7 +256,7 @@ func (w *worker) sendRequest(ctx context.Context, parts []tracePart) error {
 	w.acceptedCount.Add(1)
 	w.recordSkips(state.ExportSkips{RejectedSpans: uint64(max(response.GetPartialSuccess().GetRejectedSpans(), 0))})
 	for _, part := range parts {
-		part.trace.nextPart++
+		part.passPart()
 	}
 	return nil
 }

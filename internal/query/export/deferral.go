@@ -126,7 +126,7 @@ func (w *worker) runRound(ctx context.Context, part tracePart) {
 		state.rejectedRounds++
 		if state.rejectedRounds >= requiredRounds ||
 			state.rejectedRounds >= requiredContentRounds && errors.Is(err, errContentRejected) {
-			w.skipPart(trace, err)
+			w.skipPart(part, err)
 		}
 	} else {
 		w.deferredRetryAt = time.Now().Add(max(deferredPause, getRetryAfter(err)))
@@ -135,12 +135,14 @@ func (w *worker) runRound(ctx context.Context, part tracePart) {
 	state.retryAt = time.Now().Add(getBackoff(minRoundDelay, maxRoundDelay, state.failedRounds))
 }
 
-// skipPart passes the part at trace.nextPart.
-func (w *worker) skipPart(trace *pendingTrace, rejection error) {
+// skipPart passes part, which is the next one of its trace.
+func (w *worker) skipPart(part tracePart, rejection error) {
+	trace := part.trace
 	if trace.lastSkip == nil {
 		w.recordSkips(state.ExportSkips{RejectedTraces: 1})
 		w.config.Logger.Warn("skipping a trace in the export",
 			"trace_id", trace.Member.Trace.ID, "bucket", trace.Member.Record.Bucket, "error", rejection)
 	}
-	trace.nextPart, trace.lastSkip, trace.deferral = trace.nextPart+1, trace.deferral, nil
+	part.passPart()
+	trace.lastSkip, trace.deferral = trace.deferral, nil
 }

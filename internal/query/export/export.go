@@ -7,7 +7,7 @@
 // Invariants:
 //   - The cursor passes a selected trace only if the backend has taken it, if the backend keeps rejecting it while it
 //     takes other stored traces (deferral.go), or if it has expired. The last two cases are counted.
-//   - A leader does not send an acknowledged part again for the same membership.
+//   - A leader does not send an acknowledged part again for the same membership, unless an erasure has changed it.
 //   - A trace that fails alone is deferred, and holds back the cursor but not the traces after it. Those are
 //     replicated as ranges, so that a new leader does not repeat them.
 package export
@@ -159,6 +159,8 @@ type term struct {
 	sizer          requestSizer
 	// failureCount counts the delays since the last success.
 	failureCount int
+	// batchErasureNumber is that of the latest erasure before the current batch was read.
+	batchErasureNumber uint64
 	// deferredRetryAt is the time before which no deferred trace is retried.
 	deferredRetryAt time.Time
 }

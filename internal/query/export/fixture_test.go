@@ -63,6 +63,7 @@ type fixture struct {
 	summaryCounts [2]int
 	// isCursorHeld makes state.State.Cursor zero, so that no addition settles.
 	isCursorHeld atomic.Bool
+	erasureCount atomic.Uint64
 }
 
 // reply is the backend's answer. The zero value accepts the request.
@@ -242,6 +243,7 @@ func (f *fixture) GetTime() model.Time { return model.Time(time.Now().UnixMilli(
 
 func (f *fixture) GetState() *state.State {
 	state := &state.State{FormatVersion: model.LatestFormatVersion, Settings: model.Settings{Bucket: time.Millisecond}}
+	state.Erasures = &model.Erasures{LastNumber: f.erasureCount.Load()}
 	if !f.isCursorHeld.Load() {
 		state.Cursor = f.GetTime()
 	}

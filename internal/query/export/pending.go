@@ -19,6 +19,8 @@ type pendingTrace struct {
 	registry.Addition
 	// The parts before nextPart are delivered or skipped. partCount is zero until the trace has been read to its end.
 	nextPart, partCount int
+	// lastPartHash is tracePart.hash of the part before nextPart.
+	lastPartHash uint64
 	// slowPartEnd follows the last part that was in a request which failed after slowFailureThreshold.
 	slowPartEnd int
 	// lastSkip is the deferral of the last skipped part, or nil if no part has been skipped.
