@@ -16,17 +16,19 @@ import (
 // packedTrace is a trace of user in a form of putTrace. It belongs to the first or the second of two buckets.
 type packedTrace struct{ user, form, bucketIndex int }
 
-// storeSharedPack stores traces in one pack in the given order, and seals their buckets. It returns the end of the first.
+// storeSharedPack stores traces in one pack in the given order, and seals their buckets.
 func (f *fixture) storeSharedPack(traces ...packedTrace) (firstBucketEnd model.Time) {
 	ctx, start := f.t.Context(), f.next
 	keys := make([]model.TraceKey, len(traces))
 	for bucketIndex := range 2 {
-		report := &model.Report{Partitions: []model.Partition{0, 1}, Range: model.TimeRange{From: f.next, To: f.next + bucket}}
+		starts := model.TimeRange{From: f.next, To: f.next + bucket}
+		report := &model.Report{Partitions: []model.Partition{0, 1}, Range: starts}
 		for index, trace := range traces {
 			if trace.bucketIndex == bucketIndex {
 				key := model.TraceKey{Start: f.next, ID: otlptest.NewTraceID(uint64(len(f.traces) + 1))}
 				keys[index], f.traces[key] = key, &storedTrace{user: trace.user}
-				report.Claims = append(report.Claims, model.Claim{Fingerprint: model.Fingerprint(key.ID), Trace: key, TraceCount: 1})
+				claim := model.Claim{Fingerprint: model.Fingerprint(key.ID), Trace: key, TraceCount: 1}
+				report.Claims = append(report.Claims, claim)
 			}
 		}
 		f.next += bucket

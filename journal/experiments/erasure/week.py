@@ -1,21 +1,22 @@
 #!/usr/bin/env python3
 """Fills three nodes with records, and times the erasure of 1,000 random traces beside a verified load.
 
-Usage: week.py BINARY BASE_PORT RECORD_COUNT FILL_SECONDS FILL_RATE LOAD_RATE
+A bucket lasts 1 s. Each SECONDS:RATE is a phase of the filling; without any, DATA_DIRECTORY has been filled before.
+
+Usage: week.py BINARY DATA_DIRECTORY BASE_PORT LOAD_RATE [SECONDS:RATE...]
 """
 
 import json
 import random
 import subprocess
 import sys
-import tempfile
 import time
 import urllib.request
 from pathlib import Path
 from typing import Any
 
-binary = sys.argv[1]
-port, record_count, fill_seconds, fill_rate, load_rate = map(int, sys.argv[2:])
+binary, data_directory, fill_phases = sys.argv[1], Path(sys.argv[2]), sys.argv[5:]
+port, load_rate = map(int, sys.argv[3:5])
 api = f"127.0.0.1:{port + 2}"
 generator = [binary, "gen", "--endpoint", ",".join(f"127.0.0.1:{port + 4 * index}" for index in range(3))]
 
@@ -36,14 +37,9 @@ def measure_cpu_seconds(directory: Path) -> float:
 
 
 def fill_store() -> None:
-    load = subprocess.Popen(
-        [*generator, f"--rate={fill_rate}", "--flows=1000000", "--services=1400", "--hosts=300"],
-        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    deadline = time.time() + fill_seconds
-    while time.time() < deadline and get_json("stats")["representatives_stored"] < record_count:
-        time.sleep(1)
-    load.terminate()
-    load.wait()
+    for seconds, rate in (phase.split(":") for phase in fill_phases):
+        subprocess.run([*generator, f"--rate={rate}", f"--duration={seconds}s", "--flows=1000000", "--services=1400", "--hosts=300"],
+                       check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     while get_json("stats")["decision_lag_seconds"] > 5:
         time.sleep(1)
     time.sleep(10)
@@ -79,7 +75,8 @@ def run_experiment(directory: Path) -> None:
         time.sleep(0.2)
     fill_store()
     size = sum(path.stat().st_size for path in directory.glob("node-0/raft/pebble/*.rows"))
-    print(f"{get_json('stats')['representatives_stored']} records, {size / 1e9:.1f} GB of packs a node")
+    bucket_count = sum(bucket["flow_count"] > 0 for bucket in get_json("buckets")["buckets"])
+    print(f"{bucket_count} buckets, {get_json('stats')['representatives_stored']} records, {size / 1e9:.1f} GB of packs a node")
     traces = select_traces()
     load = subprocess.Popen([*generator, f"--rate={load_rate}", "--flows=2000", "--verify", "--api", api],
                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
@@ -94,12 +91,12 @@ def run_experiment(directory: Path) -> None:
             if any(word in line for word in ("violations", "after a bucket", "latency", "error"))], sep="\n")
 
 
-with tempfile.TemporaryDirectory() as temporary:
-    cluster = subprocess.Popen(
-        [binary, "up", "--data-dir", temporary, f"--base-port={port}", "--window=2s", "--bucket=2s", "--lookback=4s", "--pprof"],
-        stdout=subprocess.DEVNULL)
-    try:
-        run_experiment(Path(temporary))
-    finally:
-        cluster.terminate()
-        cluster.wait()
+(data_directory / "cluster.json").unlink(missing_ok=True)
+cluster = subprocess.Popen(
+    [binary, "up", "--data-dir", data_directory, f"--base-port={port}", "--window=1s", "--bucket=1s", "--lookback=2s", "--pprof"],
+    stdout=subprocess.DEVNULL)
+try:
+    run_experiment(data_directory)
+finally:
+    cluster.terminate()
+    cluster.wait()
