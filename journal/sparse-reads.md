@@ -25,3 +25,20 @@ Two more delays were in the reader. Both are measured in virtual time.
 |---|---|---|---|
 | The fragments of a [slow holder](slow-holders.md) went to the other copy only in the next round, after all other holders had finished | They move at once | 14.7 s | 9.7 s |
 | A holder that was still answering after the round's 15 s counted as failed. For 30 s, that node's assembly then asked the follower for summaries, which it must derive from its log. | It counts as slow, which only reads of fragments consider | Summaries from the follower | From the writer |
+
+## The leader
+
+A link worker fetched, stored and flushed in sequence. With the [target profile](target-profile.md), storing took 28 µs a member in a profile on a shared machine, against 2 µs for the traversal.
+
+| Change | Gain |
+|---|---|
+| A second goroutine rebuilds the spans and finds their search terms | Those were 15 of the 28 µs. It saves no CPU time. |
+| Full blocks are proposed while the next traces are stored | Not timed. A plan of 50,000 members has about 20 round trips of 4 MiB. |
+
+## Not built
+
+| Option | Why |
+|---|---|
+| Sharing open logs between extractions; decoding rows only up to the last selected span | Each would save under a tenth of a read. In a small profile of reads of 78 µs, inflating took 30%, the read 22% from tmpfs, the rows 16%, and opening and closing 8%. |
+| Inflating only a fragment's literals | They are one zstd block, and smaller blocks would enlarge every log. |
+| Following the next groups while a plan is fetched | The traversal would have to see the uncommitted members. |

@@ -1,9 +1,11 @@
 package materialize
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/bufferpool"
@@ -27,7 +29,7 @@ type fetchJob struct {
 	newestStart model.Time
 	results     chan *fetchResult
 
-	// Only the caller's goroutine uses the remaining fields.
+	// Only the caller's goroutine changes the remaining fields.
 	windows         []window
 	writer          *registry.Writer
 	visit           traceVisitor
@@ -77,18 +79,27 @@ func (w *worker) storeTraces(
 		case jobs <- job:
 		case result := <-job.results:
 			remainingCount -= len(result.entries)
-			if err = job.consumeResult(result); err == nil && remainingCount > 0 {
+			if err = job.consumeResult(ctx, result); err == nil && remainingCount > 0 {
 				err = writer.Flush(ctx)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
-	return job.largeIndexes, err
+	if err != nil {
+		cancel()
+	}
+	return job.largeIndexes, cmp.Or(err, writer.WaitForFlush())
 }
 
-func (j *fetchJob) consumeResult(result *fetchResult) error {
+// consumeResult stores the traces of result. It never waits for the shard, because other shards wait for the batch.
+func (j *fetchJob) consumeResult(ctx context.Context, result *fetchResult) error {
 	defer close(result.consumed)
+	var collectors sync.WaitGroup
+	defer collectors.Wait()
+	if result.err == nil && !j.merger.needsShape && j.canStoreCompact {
+		collectors.Go(func() { j.collectTerms(result) })
+	}
 	for index, entry := range result.entries {
 		err := result.err
 		if err == nil {
@@ -100,8 +111,31 @@ func (j *fetchJob) consumeResult(result *fetchResult) error {
 		} else if err != nil {
 			return fmt.Errorf("store trace %s: %w", j.windows[entry.windowIndex].id, err)
 		}
+		if err := j.writer.StartFlush(ctx); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// collectTerms adds the search terms of the linked traces of result that are stored unchanged. That takes as long as
+// storing them, so it runs concurrently. The indexer reads back any trace that it omits.
+func (j *fetchJob) collectTerms(result *fetchResult) {
+	terms, trace := search.TermCollector{Recent: j.terms.Recent}, compactTrace{expanded: bufferpool.Get(expansionSize)}
+	defer bufferpool.Put(trace.expanded)
+	for _, entry := range result.entries {
+		if !terms.HasRoom() {
+			continue
+		}
+		j.merger.config.Gate.YieldToRequests()
+		source := j.windows[entry.windowIndex]
+		if trace.decodeFragments(source.id, result.traces[entry.traceIndex]) != nil || !trace.canStoreUnchanged(source) {
+			continue
+		}
+		if data, err := trace.expandTrace(); err == nil {
+			terms.AddTrace(source.getKey(), data)
+		}
+	}
 }
 
 // storeTrace stores the window at index, whose trace was fetched in one chunk, or returns stream.ErrTooLarge.
@@ -140,18 +174,19 @@ func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
 	return nil
 }
 
-// storeCompactTrace stores j.compact. It rebuilds the spans once, for the shape, the search and Config.ObserveTrace.
+// storeCompactTrace stores j.compact. It rebuilds a representative once, for the shape, the search and
+// Config.ObserveTrace.
 func (j *fetchJob) storeCompactTrace(index int) error {
-	source, c, needsTerms := j.windows[index], &j.compact, j.terms.HasRoom()
-	if j.merger.needsShape || needsTerms {
+	source, c := j.windows[index], &j.compact
+	if j.merger.needsShape {
 		data, err := c.expandTrace()
-		if err == nil && j.merger.needsShape {
+		if err == nil {
 			err = j.merger.addToShape(data)
 		}
 		if err != nil {
 			return err
 		}
-		if needsTerms {
+		if j.terms.HasRoom() {
 			j.terms.AddTrace(source.getKey(), data)
 		}
 	}

@@ -62,6 +62,8 @@ type Writer struct {
 	records      []*Record
 	// merge, unless nil, describes the next command of the merge that uses the writer.
 	merge *mergePart
+	// flushResult, unless nil, receives the result of the flush that StartFlush has started.
+	flushResult chan error
 	// The remaining fields belong to registerPacks.
 	packQueue             Queue
 	registered            *unfinishedPacks
@@ -129,14 +131,48 @@ func (w *Writer) PutRepresentative(r Representative) {
 	}})
 }
 
-// Flush proposes the full commands, which bounds the writer's memory.
-func (w *Writer) Flush(ctx context.Context) error {
-	fullBlocks, fullRows := w.blocks.full, w.rows.full
-	w.blocks.full, w.rows.full = nil, nil
-	if err := w.registerPacks(ctx, len(fullBlocks)+len(fullRows) > 0); err != nil {
+// StartFlush proposes the full blocks in the background, unless an earlier call still does. It does not block, and
+// returns the error of that earlier call. WaitForFlush must follow before the writer is discarded.
+func (w *Writer) StartFlush(ctx context.Context) error {
+	isRunning := w.flushResult != nil && len(w.flushResult) == 0
+	if isRunning || len(w.blocks.full) == 0 {
+		return nil
+	}
+	if err := w.WaitForFlush(); err != nil {
 		return err
 	}
-	if err := w.shard.proposeBlocks(ctx, fullBlocks); err != nil {
+	fullBlocks, result := w.blocks.full, make(chan error, 1)
+	w.blocks.full, w.flushResult = nil, result
+	go func() { result <- w.proposeFullBlocks(ctx, fullBlocks, true) }()
+	return nil
+}
+
+// WaitForFlush returns the result of the flush that StartFlush has started, if any.
+func (w *Writer) WaitForFlush() error {
+	result := w.flushResult
+	if result == nil {
+		return nil
+	}
+	w.flushResult = nil
+	return <-result
+}
+
+// proposeFullBlocks takes the isPartial of registerPacks.
+func (w *Writer) proposeFullBlocks(ctx context.Context, blocks []consensus.AttachedRows, isPartial bool) error {
+	if err := w.registerPacks(ctx, isPartial); err != nil {
+		return err
+	}
+	return w.shard.proposeBlocks(ctx, blocks)
+}
+
+// Flush proposes the full commands, which bounds the writer's memory.
+func (w *Writer) Flush(ctx context.Context) error {
+	if err := w.WaitForFlush(); err != nil {
+		return err
+	}
+	fullBlocks, fullRows := w.blocks.full, w.rows.full
+	w.blocks.full, w.rows.full = nil, nil
+	if err := w.proposeFullBlocks(ctx, fullBlocks, len(fullBlocks)+len(fullRows) > 0); err != nil {
 		return err
 	}
 	for _, rows := range fullRows {
