@@ -199,6 +199,10 @@ func (c *connection) checkSpareCapacity() bool {
 func (c *connection) avoid() {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
+	c.avoidLocked()
+}
+
+func (c *connection) avoidLocked() {
 	c.avoidedUntil = time.Now().Add(avoidanceDuration)
 	c.pool.promoteStandby()
 	c.pool.changed.NotifyAll()

@@ -80,6 +80,8 @@ type Pool struct {
 	// suspectZone is that of the node that has last failed, at suspectedAt.
 	suspectZone string
 	suspectedAt time.Time
+	// standbyReplacedAt is the time at which replaceUnresponsiveStandby has last acted.
+	standbyReplacedAt time.Time
 	// changed follows each change of a slot or of a connection's state.
 	changed                              notify.Broadcast
 	lastError                            error

@@ -71,6 +71,42 @@ func TestNoRequestFailsOrTakesASecondWhenThePrimaryFails(t *testing.T) {
 	}
 }
 
+// An idle standby is probed rarely, so its failure shows only when the primary's requests need it.
+func TestNoRequestTakesASecondWhenTheStandbyAndThenThePrimaryFail(t *testing.T) {
+	faults := map[string]func(*fakeNode){
+		"killed": func(node *fakeNode) { node.isDown = true },
+		"silent": func(node *fakeNode) { node.isSilent = true },
+	}
+	for standbyName, standbyFault := range faults {
+		for primaryName, primaryFault := range faults {
+			t.Run(standbyName+" and "+primaryName, func(t *testing.T) {
+				for _, faultInterval := range []time.Duration{0, 200 * time.Millisecond, time.Second, 3 * time.Second} {
+					runWithPool(t, func(t *testing.T, c *fakeCluster) {
+						primary := c.getNode(primarySlot)
+						c.withNodes(standbyFault, c.getNode(standbySlot))
+						time.Sleep(faultInterval)
+						c.withNodes(primaryFault, primary)
+						c.deliverConcurrently(100, 100*time.Millisecond, func(result Result, latency time.Duration) {
+							assert.Equal(t, Acknowledged, result.Outcome)
+							assert.Less(t, latency, time.Second)
+						})
+					})
+				}
+			})
+		}
+	}
+}
+
+func TestAgentRarelyDialsWhileAllProbesAreSlow(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		c.withNodes(func(node *fakeNode) {
+			node.latency, node.probeDelay, c.dialCount = time.Minute, 800*time.Millisecond, 0
+		})
+		c.deliverConcurrently(600, 100*time.Millisecond, func(Result, time.Duration) {})
+		c.withNodes(func(*fakeNode) { require.LessOrEqual(t, c.dialCount, 8) })
+	})
+}
+
 func TestStandbyReplacesAFailedPrimaryAtFirst(t *testing.T) {
 	runWithPool(t, func(t *testing.T, c *fakeCluster) {
 		standby := c.getNode(standbySlot)

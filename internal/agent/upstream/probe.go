@@ -131,17 +131,36 @@ func (c *connection) probeUnlessSilent(ctx context.Context) error {
 	c.pool.tasks.Go(func() { result <- c.probe(ctx, probeTimeout) })
 	ticker := time.NewTicker(c.pool.getSlowDuration(0) / silenceTickDivisor)
 	defer ticker.Stop()
-	for count := 0; count < silentTickCount; {
+	for tickCount, silentCount := 1, 0; silentCount < silentTickCount; tickCount++ {
 		select {
 		case err := <-result:
 			return err
 		case <-ticker.C:
 		}
 		if c.isOnlyAlternativeResponding(start) {
-			count++
+			silentCount++
+		} else if tickCount == silentTickCount {
+			c.replaceUnresponsiveStandby(start)
 		}
 	}
 	return errSilent
+}
+
+// replaceUnresponsiveStandby makes the slot dial a third node if c is the standby, and neither node has responded since
+// start. Without that comparison, the requests of two failed nodes would wait for probeTimeout. A stall of the whole
+// cluster causes at most one such dial in minConnectionLifetime.
+func (c *connection) replaceUnresponsiveStandby(start time.Time) {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	primary := p.connections[primarySlot]
+	if c != p.connections[standbySlot] || primary == nil || primary.attemptCount == 0 ||
+		c.respondedAt.After(start) || primary.respondedAt.After(start) ||
+		time.Since(p.standbyReplacedAt) < minConnectionLifetime {
+		return
+	}
+	p.standbyReplacedAt = time.Now()
+	c.avoidLocked()
 }
 
 // isOnlyAlternativeResponding requests a probe of the alternative if that has had none since start.

@@ -12,8 +12,8 @@ const (
 	// The agent leaves a slow node only if the repeat was decisiveSpeedup times as fast. While all nodes are slow, either
 	// can win.
 	decisiveSpeedup = 4
-	// A round's attempts use different connections, and two at most are pending. The third is for a failed zone, which can
-	// include the followers of the standby.
+	// A round's attempts use different connections. The third is for the failure of both nodes, or of a zone that includes
+	// the followers of the standby.
 	maxRoundAttemptCount = 3
 )
 
@@ -78,7 +78,7 @@ func (r *round) startAttempt(ctx context.Context, c *connection) {
 func (r *round) startAlternative(ctx context.Context) {
 	r.pool.requestProbes(r.attempts[0].connection, r.attempts[0].hasRefused)
 	isFinal := len(r.attempts) > r.pendingCount && r.result.Outcome != Refused && r.result.Outcome != Unconfirmed
-	if isFinal || r.pendingCount == slotCount || len(r.attempts) == maxRoundAttemptCount {
+	if isFinal || len(r.attempts) == maxRoundAttemptCount {
 		return
 	}
 	var used []*connection
