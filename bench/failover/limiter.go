@@ -31,6 +31,8 @@ type limitedProcess struct {
 type limiter struct {
 	mutex     sync.Mutex
 	processes []limitedProcess
+	// maxInterval is the longest time between two checks since the last call of takeMaxInterval.
+	maxInterval time.Duration
 }
 
 func newLimiter(cluster *localcluster.Cluster, limit float64) *limiter {
@@ -57,6 +59,15 @@ func (l *limiter) getUsedTime(index int) time.Duration {
 	return usedTime
 }
 
+// takeMaxInterval shows a stall of the machine or of the generator, which also keeps the stopped nodes from running.
+func (l *limiter) takeMaxInterval() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	interval := l.maxInterval
+	l.maxInterval = 0
+	return interval
+}
+
 // getCPUTime reads the clock that clock_getcpuclockid(3) names.
 func getCPUTime(pid int) (time.Duration, error) {
 	if pid == 0 {
@@ -78,6 +89,7 @@ func (l *limiter) run(ctx context.Context) {
 		isRunning = host.Sleep(ctx, limiterInterval) == nil
 		now := time.Now()
 		l.mutex.Lock()
+		l.maxInterval = max(l.maxInterval, now.Sub(previous))
 		for index := range l.processes {
 			l.processes[index].applyLimit(now.Sub(previous), isRunning)
 		}

@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -43,15 +45,15 @@ type options struct {
 
 	Bucket time.Duration `default:"30s" help:"The cluster's bucket length."`
 
-	Fault         string        `default:"none" enum:"none,kill,pause,slow,restart,command" help:"The fault: ${enum}."`
-	Targets       []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
-	FaultStart    time.Duration `default:"20s" help:"Time of the fault."`
-	RestartPause  time.Duration `default:"10s" help:"Time between a node's readiness and the next restart."`
-	WaitForStatus bool          `help:"After a restart, also run status --wait, as a rolling upgrade does."`
-	Slowdown      float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
-	Command       string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
-	OtherClients  bool          `help:"Other programs also send to the cluster."`
-	Verify        bool          `default:"true" negatable:"" help:"Check the promises after the load."`
+	Fault        string        `default:"none" enum:"none,kill,pause,cut,slow,restart,command" help:"The fault: ${enum}."`
+	Targets      []int         `default:"0" help:"Indexes of the nodes with the fault. They restart one by one."`
+	FaultStart   time.Duration `default:"20s" help:"Time of the fault."`
+	RestartPause time.Duration `default:"10s" help:"Time between the end of a restart and the next one."`
+	WaitFor      string        `default:"readyz" enum:"readyz,rolloutz,status" help:"The end of a restart: ${enum}."`
+	Slowdown     float64       `default:"10" help:"Divisor of the CPU limit of a slow node."`
+	Command      string        `help:"Shell command that is the fault. It gets a target's process ID as its argument."`
+	OtherClients bool          `help:"Other programs also send to the cluster."`
+	Verify       bool          `default:"true" negatable:"" help:"Check the promises after the load."`
 }
 
 func main() {
@@ -63,6 +65,11 @@ func main() {
 }
 
 func (o *options) runBenchmark(ctx context.Context) error {
+	if o.Fault == "cut" {
+		if err := checkPrivateNetwork(); err != nil {
+			return err
+		}
+	}
 	load := &o.Load
 	load.Seed, load.Duration = cmp.Or(load.Seed, 1+rand.Uint64N(1<<48)), cmp.Or(load.Duration, 2*o.FaultStart)
 	load.BatchTimeout = cmp.Or(load.BatchTimeout, 2*time.Second)
@@ -141,7 +148,14 @@ func (o *options) startCluster(ctx context.Context, directory string) (*localclu
 	}
 	launchers := map[int][]string{}
 	for index := range o.Nodes {
-		launchers[index] = []string{taskset, "-c", o.NodeCPUs, "env", "FLOWDEDUP_SERVE_ZONE=" + zones[index%len(zones)]}
+		// A node with more processors than its limit sees idle ones, so its background work would not yield to requests.
+		launchers[index] = []string{
+			taskset, "-c", o.NodeCPUs, "env", "FLOWDEDUP_SERVE_ZONE=" + zones[index%len(zones)],
+			fmt.Sprint("GOMAXPROCS=", math.Ceil(o.CPULimit)),
+		}
+		if o.Fault == "cut" {
+			launchers[index] = append(launchers[index], "setpriv", "--keep-groups", fmt.Sprint("--regid=", firstGroupID+index))
+		}
 	}
 	return localcluster.Start(ctx, localcluster.Config{
 		Executable: o.Binary, DataDirectory: directory, NodeCount: o.Nodes, BasePort: o.BasePort, Launchers: launchers,
@@ -160,6 +174,8 @@ func (o *options) applyFault(ctx context.Context, cluster *localcluster.Cluster,
 			err = process.Kill()
 		case "pause":
 			limiter.setLimit(index, process.Pid, 0)
+		case "cut":
+			err = cutOffNode(ctx, cluster.Nodes[index], firstGroupID+index)
 		case "slow":
 			limiter.setLimit(index, process.Pid, o.CPULimit/o.Slowdown)
 		case "restart":
@@ -187,8 +203,26 @@ func (o *options) restartNode(ctx context.Context, cluster *localcluster.Cluster
 	cluster.Processes[index] = process
 	err = process.WaitUntil(ctx, func() bool { return node.IsReady(ctx) })
 	limiter.setLimit(index, process.Pid, o.CPULimit)
-	if err == nil && o.WaitForStatus {
+	switch {
+	case err != nil:
+		return err
+	case o.WaitFor == "rolloutz":
+		err = process.WaitUntil(ctx, func() bool { return passesRolloutProbe(ctx, node) })
+	case o.WaitFor == "status":
 		err = exec.CommandContext(ctx, o.Binary, "status", "--wait", "--api", node.API).Run()
 	}
 	return cmp.Or(err, loadgen.SleepContext(ctx, o.RestartPause))
+}
+
+func passesRolloutProbe(ctx context.Context, node localcluster.Node) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.API+"/rolloutz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }

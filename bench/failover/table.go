@@ -26,6 +26,7 @@ type table struct {
 	rowCount                   int
 	usedTimes                  []time.Duration
 	requestCount, failureCount int64
+	maxStallDuration           time.Duration
 	// These have sums over the agents: the latest, and those at faultStart.
 	total, totalBefore upstream.Status
 
@@ -56,7 +57,9 @@ func (t *table) addSample(sample loadgen.Sample) {
 		}
 	}
 	requestCount := sample.Attempts.Acknowledged + sample.Attempts.GetFailureCount()
+	stallDuration := t.limiter.takeMaxInterval()
 	if t.rowCount++; t.rowCount > int(t.faultStart.Seconds()) {
+		t.maxStallDuration = max(t.maxStallDuration, stallDuration)
 		t.requestCount += requestCount
 		t.failureCount += sample.Attempts.GetFailureCount()
 	} else {
@@ -70,18 +73,19 @@ func (t *table) addSample(sample loadgen.Sample) {
 		t.usedTimes[index] = usedTime
 	}
 	fmt.Printf("%3.0fs %6d spans, p50 %4.0f, p99 %4.0f, max %4.0f ms, %d failed, %d attempts, %d dials, "+
-		"%3d in another zone; agents/CPU:%s\n",
+		"%3d in another zone; agents/CPU:%s; stall %d ms\n",
 		sample.ElapsedSeconds, sample.AcknowledgedSpans, sample.Latency.P50Ms, sample.Latency.P99Ms, sample.Latency.MaxMs,
 		sample.Attempts.GetFailureCount(), t.total.AttemptCount-previous.AttemptCount, t.total.DialCount-previous.DialCount,
-		remoteCount, &columns)
+		remoteCount, &columns, stallDuration.Milliseconds())
 }
 
 func (t *table) printTotals() {
 	requestCount := float64(max(t.requestCount, 1))
 	fmt.Printf("from the fault on: %s, %d of %d exports failed; for each export "+
-		"%.3f attempts, %.3f repeats and %.3f second copies; %d new connections\n",
+		"%.3f attempts, %.3f repeats and %.3f second copies; %d new connections; longest stall of the benchmark %d ms\n",
 		t.latencies.GetLatency(), t.failureCount, t.requestCount,
 		float64(t.total.AttemptCount-t.totalBefore.AttemptCount)/requestCount,
 		float64(t.total.RepeatCount-t.totalBefore.RepeatCount)/requestCount,
-		float64(t.total.CopyCount-t.totalBefore.CopyCount)/requestCount, t.total.DialCount-t.totalBefore.DialCount)
+		float64(t.total.CopyCount-t.totalBefore.CopyCount)/requestCount, t.total.DialCount-t.totalBefore.DialCount,
+		t.maxStallDuration.Milliseconds())
 }
