@@ -95,6 +95,23 @@ func getRolloutStatus(t *testing.T, c *simcluster.Cluster, index int) int {
 	return response.StatusCode
 }
 
+func TestRolloutProbeWaitsForThePartitionsOfARestartedNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		for index := range 3 {
+			c.StopNode(index)
+			c.RestartNode(index)
+			restartedAt := time.Now()
+			for time.Sleep(100 * time.Millisecond); getRolloutStatus(t, c, index) != http.StatusOK; {
+				require.Less(t, time.Since(restartedAt), 20*time.Second)
+				time.Sleep(20 * time.Millisecond)
+			}
+			for _, node := range getSimulatedStatus(t, c, index).Nodes {
+				require.InDelta(t, 256/3, node.PartitionCount, 1)
+			}
+		}
+	})
+}
+
 func TestRolloutProbeIgnoresReplicasThatNeedADownNode(t *testing.T) {
 	t.Parallel()
 	for _, isEmptied := range []bool{false, true} {

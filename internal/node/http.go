@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"flowdedup/internal/cluster/control"
 	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/credential"
 	"flowdedup/internal/platform/probe"
@@ -23,6 +24,9 @@ const (
 	apiShutdownTimeout = time.Second
 	// apiWriteTimeout bounds a whole response. Streamed reads and profiles set their own deadlines.
 	apiWriteTimeout = 5 * time.Minute
+
+	// maxTakeoverWait lets a rollout continue in a cluster whose assembly is blocked.
+	maxTakeoverWait = 30 * time.Second
 
 	maxAPIConnections = 4096
 	maxAPIHeaderSize  = 32 << 10
@@ -113,8 +117,8 @@ func (n *Node) CheckReadiness() error {
 }
 
 // checkRollout is the readiness for an orchestrator that both routes clients and stops the next node by it. It waits
-// for this node's copies once, and ignores a refusal of the whole cluster: that would fail it on every node, which
-// leaves the clients no endpoint and stops the rollout that repairs them.
+// once for this node's copies and partitions, and ignores a refusal of the whole cluster: that would fail it on every
+// node, which leaves the clients no endpoint and stops the rollout that repairs them.
 func (n *Node) checkRollout(ctx context.Context) error {
 	running, err := n.getServingPipeline()
 	switch {
@@ -128,11 +132,21 @@ func (n *Node) checkRollout(ctx context.Context) error {
 		return errNoLease
 	case running.receiver.HasClosedPorts():
 		return errClosedPorts
-	case !n.hasRestoredCopies.Load():
-		if err := n.metadata.CheckOwnCopies(ctx); err != nil {
+	case !n.hasPassedRollout.Load():
+		if err := errors.Join(n.metadata.CheckOwnCopies(ctx), running.checkTakeover()); err != nil {
 			return err
 		}
-		n.hasRestoredCopies.Store(true)
+		n.hasPassedRollout.Store(true)
 	}
 	return nil
+}
+
+// checkTakeover keeps the replays of a rollout from adding up: while a partition is behind, no checkpoint advances, so
+// each further restart would replay more than the previous one.
+func (p *pipeline) checkTakeover() error {
+	current := p.node.metadata.GetState()
+	if current.Refusal != "" || time.Since(p.startedAt) > maxTakeoverWait {
+		return nil
+	}
+	return control.CheckTakeover(current, p.node.ID, p.assembler.GetStatus().Partitions)
 }

@@ -47,8 +47,8 @@ type Node struct {
 	// pipeline is nil until the node has joined the cluster.
 	pipeline   atomic.Pointer[pipeline]
 	isStopping atomic.Bool
-	// hasRestoredCopies is set by checkRollout, and never cleared.
-	hasRestoredCopies atomic.Bool
+	// hasPassedRollout is set by checkRollout, and never cleared.
+	hasPassedRollout atomic.Bool
 }
 
 // New returns a node that Run starts.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"time"
 
 	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
@@ -51,6 +52,7 @@ const (
 // pipeline holds the components that need the cluster's metadata.
 type pipeline struct {
 	node         *Node
+	startedAt    time.Time
 	disk         *diskMonitor
 	batcher      *host.ReadBatcher
 	registry     *registry.Service
@@ -68,7 +70,7 @@ type pipeline struct {
 }
 
 func (n *Node) startPipeline(ctx context.Context) (err error) {
-	p := &pipeline{node: n, disk: n.disk}
+	p := &pipeline{node: n, startedAt: time.Now(), disk: n.disk}
 	p.usage = usage.NewMeter(n.metadata, n.transport, n.MemoryBudget/usageMemoryDivisor)
 	clients := query.Clients{
 		Usage:    p.usage,

@@ -65,8 +65,7 @@ func (c *Controller) DescribeCluster(current *state.State, now time.Duration) *s
 func (c *Controller) isCatchingUp(current *state.State, now time.Duration) bool {
 	for index, assignment := range current.Partitions {
 		progress, _ := c.nodes.findProgress(assignment.Owner, model.Partition(index))
-		replayLag := current.Time.Sub(current.Settings.GetEpochStart(progress.Epoch)) - state.GetNormalLag(current)
-		if replayLag > state.LagTolerance || current.Members[assignment.Successor].IsLive() {
+		if isReplaying(current, progress) || current.Members[assignment.Successor].IsLive() {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -105,4 +106,29 @@ func (c *Controller) completeHandovers(current *state.State) {
 			current.Partitions[index] = state.Assignment{Owner: assignment.Successor}
 		}
 	}
+}
+
+// isReplaying reports whether the assembly of a partition is further behind than in a cluster that keeps up.
+func isReplaying(current *state.State, progress state.PartitionProgress) bool {
+	lag := current.Time.Sub(current.Settings.GetEpochStart(progress.Epoch))
+	return lag > state.GetNormalLag(current)+state.LagTolerance
+}
+
+// CheckTakeover returns an error while node, whose assembler has reported progress, has yet to take over a partition or
+// to finish its replay.
+func CheckTakeover(current *state.State, node model.NodeID, progress []state.PartitionProgress) error {
+	isCurrent := map[model.Partition]bool{}
+	for _, reported := range progress {
+		isCurrent[reported.Partition] = !isReplaying(current, reported)
+	}
+	pendingCount := 0
+	for index, assignment := range current.Partitions {
+		if assignment.Successor == node || assignment.Owner == node && !isCurrent[model.Partition(index)] {
+			pendingCount++
+		}
+	}
+	if pendingCount > 0 {
+		return fmt.Errorf("the node has yet to take over %d partitions", pendingCount)
+	}
+	return nil
 }

@@ -37,6 +37,23 @@ func TestOwnCopiesWaitOnlyForWhatLiveMembersCanRestore(t *testing.T) {
 	require.NoError(t, CheckCopies(current, "node0", behind))
 }
 
+func TestTakeoverEndsWithTheHandoverAndTheReplay(t *testing.T) {
+	current := statetest.NewState(t, 3)
+	for index := range current.Partitions {
+		current.Partitions[index] = state.Assignment{Owner: "node1"}
+	}
+	require.NoError(t, CheckTakeover(current, "node0", nil))
+
+	progress := []state.PartitionProgress{{Partition: 5, Epoch: current.Settings.GetEpoch(current.Time)}}
+	current.Partitions[5].Successor = "node0"
+	require.ErrorContains(t, CheckTakeover(current, "node0", progress), "1 partitions")
+	current.Partitions[5] = state.Assignment{Owner: "node0"}
+	require.NoError(t, CheckTakeover(current, "node0", progress))
+	require.ErrorContains(t, CheckTakeover(current, "node0", nil), "1 partitions")
+	current.Time = current.Time.Add(time.Minute)
+	require.ErrorContains(t, CheckTakeover(current, "node0", progress), "1 partitions")
+}
+
 func TestOwnCheckpointsWaitForALiveHolder(t *testing.T) {
 	current := statetest.NewState(t, 3)
 	current.CheckpointTime, current.Checkpoints[5].Holders = current.Time.Add(time.Minute), []model.NodeID{
