@@ -109,7 +109,10 @@ func TestTranscodeNamesTheCauseOfAnInvalidDocument(t *testing.T) {
 // A one-byte change of a compact document must have the same result as with white space, which no fast path accepts.
 func TestEditedDocumentsAreValidatedLikeIndentedOnes(t *testing.T) {
 	document := wrapSpanMembers(`"name":"a\nb","kind":2,"flags":10,"links":null,"new":[1,{}],` +
-		`"attributes":[{"key":"k","value":{"stringValue":"0123456789"}},{"key":"","value":{"boolValue":true}}]`)
+		`"attributes":[{"key":"k","value":{"stringValue":"0123456789"}},{"key":"","value":{"boolValue":true}},` +
+		`{"key":"i","value":{"intValue":"7"}},{"key":"l","value":{"intValue":"923372036854775807"}},` +
+		`{"key":"s","value":{"stringValue":"` + strings.Repeat("s", 128) + `"}}],` +
+		`"events":[{"name":"e","droppedAttributesCount":1},{"name":"f","droppedAttributesCount":2147483647}]`)
 	for index := range document {
 		for _, replacement := range append(strings.Split("\"\\{}[],: \t01.e-nx\x00\x1f\x7f\xff", ""), "", ",,", "},") {
 			edited := []byte(document[:index] + replacement + document[index+1:])

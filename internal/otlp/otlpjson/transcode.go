@@ -23,6 +23,10 @@ const (
 	// maxDecimalSize and decimalPrecision bound the work for an integer written with a fraction or an exponent.
 	maxDecimalSize   = 48
 	decimalPrecision = 256
+	// maxPlainDigitCount is the length up to which digits fit in an int64.
+	maxPlainDigitCount = 18
+	// maxFieldCount exceeds each field number of wire.Schema.
+	maxFieldCount = 32
 )
 
 type transcoder struct {
@@ -34,6 +38,9 @@ type transcoder struct {
 	warningEnd int
 	// misplacedKey is the first key for which isMisplacedKey is true, or "".
 	misplacedKey string
+	// successors is indexed like wire.Schema, and has the number of the field that has last followed each field. The
+	// field zero stands for the start of the message too.
+	successors [len(wire.Schema)][maxFieldCount]uint8
 }
 
 // TranscodeJSON appends the protobuf encoding of an OTLP/JSON request to output. Like the OpenTelemetry Collector,
@@ -78,16 +85,17 @@ func (t *transcoder) transcodeMessage(message wire.MessageType, depth int) error
 		return t.skipInvalidValue(message.IsContainer() || message == wire.SpanMessage, "an object")
 	}
 	var ignoredKey string
-	firstChild := t.childCount
+	firstChild, successor := t.childCount, &t.successors[message][0]
 	for isFirst := true; !t.skipByte('}'); isFirst = false {
 		if !isFirst && !t.skipByte(',') {
 			return t.newSyntaxError()
 		}
-		key, isString, err := t.readText()
-		if err != nil || !isString || !t.skipByte(':') {
-			return t.newSyntaxError()
+		key, number, err := t.readKey(message, int(*successor))
+		if err != nil {
+			return err
 		}
-		number := findJSONField(message, key)
+		*successor = uint8(number)
+		successor = &t.successors[message][number]
 		switch field := &wire.Schema[message][number]; {
 		case number == 0 || t.peekByte() == 'n':
 			err = t.skipMember(message, key, &ignoredKey)
@@ -105,6 +113,22 @@ func (t *transcoder) transcodeMessage(message wire.MessageType, depth int) error
 		t.warningEnd = len(t.output)
 	}
 	return nil
+}
+
+// readKey reads a key and its colon, and returns the result of findJSONField. An encoder repeats its order of keys, so
+// it first compares the input with the name of the field expectedNumber.
+func (t *transcoder) readKey(message wire.MessageType, expectedNumber int) (key []byte, number int, err error) {
+	name, rest := wire.Schema[message][expectedNumber].Name, t.input[t.offset:]
+	if end := 1 + len(name); end+1 < len(rest) && rest[0] == '"' && rest[end] == '"' && rest[end+1] == ':' &&
+		string(rest[1:end]) == name {
+		t.offset += end + 2
+		return rest[1:end], expectedNumber, nil
+	}
+	key, isString, err := t.readText()
+	if err != nil || !isString || !t.skipByte(':') {
+		return nil, 0, t.newSyntaxError()
+	}
+	return key, findJSONField(message, key), nil
 }
 
 // skipMember reads a null, or the value of a key that message does not define. It sets misplacedKey, and
@@ -145,33 +169,6 @@ func (t *transcoder) transcodeRepeatedField(number int, field *wire.FieldSchema,
 		}
 	}
 	return nil
-}
-
-// transcodePlainAttribute recognizes what most of a document consists of: a short string attribute without
-// white space or escape sequences. For any other value it returns false and changes nothing.
-func (t *transcoder) transcodePlainAttribute(number int) bool {
-	const prefix, separator, suffix = `{"key":"`, `","value":{"stringValue":"`, `"}}`
-	rest := t.input[t.offset:]
-	if len(rest) < len(prefix) || string(rest[:len(prefix)]) != prefix {
-		return false
-	}
-	key := rest[len(prefix):][:measurePlainText(rest[len(prefix):])]
-	if rest = rest[len(prefix)+len(key):]; len(rest) < len(separator) || string(rest[:len(separator)]) != separator {
-		return false
-	}
-	value := rest[len(separator):][:measurePlainText(rest[len(separator):])]
-	size := 3*wire.MinFieldOverhead + len(key) + len(value)
-	rest = rest[len(separator)+len(value):]
-	if size >= 0x80 || len(rest) < len(suffix) || string(rest[:len(suffix)]) != suffix {
-		return false
-	}
-	output := t.output
-	output = append(output, byte(number<<3)|byte(protowire.BytesType), byte(size), wire.TagKey, byte(len(key)))
-	output = append(output, key...)
-	output = append(output, wire.TagValue, byte(wire.MinFieldOverhead+len(value)), wire.TagStringValue, byte(len(value)))
-	output = append(output, value...)
-	t.output, t.offset = output, len(t.input)-len(rest)+len(suffix)
-	return true
 }
 
 func (t *transcoder) transcodeField(number int, field *wire.FieldSchema, depth int) (err error) {
@@ -325,6 +322,9 @@ func parseNumber(field *wire.FieldSchema, text []byte) (number uint64, isValid b
 	case wire.Uint32Kind, wire.Fixed32Kind:
 		return parseInteger(text, false, 32)
 	case wire.EnumKind:
+		if len(text) == 1 && text[0]-'0' < 10 {
+			return uint64(text[0] - '0'), true
+		}
 		values := tracepb.Span_SpanKind_value
 		if field == wire.StatusMessage.FindField(wire.TagStatusCode>>3) {
 			values = tracepb.Status_StatusCode_value
@@ -361,6 +361,9 @@ func parseTimestamp(text []byte) (number uint64, isValid bool) {
 
 // parseInteger also accepts a fraction or an exponent if the value is integral, as protobuf's JSON mapping requires.
 func parseInteger(text []byte, isSigned bool, bitSize int) (number uint64, isValid bool) {
+	if plain, size := readPlainDigits(text); size == len(text) && size > 0 && plain <= math.MaxInt32 {
+		return plain, true
+	}
 	if number, isValid = parseDigits(string(text), isSigned, bitSize); isValid || len(text) > maxDecimalSize {
 		return number, isValid
 	}
@@ -369,6 +372,14 @@ func parseInteger(text []byte, isSigned bool, bitSize int) (number uint64, isVal
 		return 0, false
 	}
 	return parseDigits(decimal.Text('f', 0), isSigned, bitSize)
+}
+
+// readPlainDigits returns the value and the count of up to maxPlainDigitCount digits at the start of text.
+func readPlainDigits(text []byte) (number uint64, size int) {
+	for ; size < min(len(text), maxPlainDigitCount) && text[size]-'0' < 10; size++ {
+		number = number*10 + uint64(text[size]-'0')
+	}
+	return number, size
 }
 
 func parseDigits(digits string, isSigned bool, bitSize int) (number uint64, isValid bool) {

@@ -33,9 +33,25 @@ func TestParseTimestampAgreesWithStrconv(t *testing.T) {
 	}
 }
 
+func TestParseIntegerAgreesWithStrconvAtEachLimit(t *testing.T) {
+	for _, limit := range []uint64{1, 1 << 31, 1 << 32, 1e18, 1 << 63} {
+		for _, text := range []string{"", fmt.Sprint(limit - 1), fmt.Sprint(limit), fmt.Sprint("0", limit)} {
+			for _, bitSize := range []int{32, 64} {
+				for _, isSigned := range []bool{false, true} {
+					expected, isExpectedValid := parseDigits(text, isSigned, bitSize)
+					actual, isValid := parseInteger([]byte(text), isSigned, bitSize)
+					require.Equal(t, isExpectedValid, isValid, "%q in %d bits", text, bitSize)
+					require.True(t, !isValid || actual == expected, "%q gives %d", text, actual)
+				}
+			}
+		}
+	}
+}
+
 func TestEveryJSONFieldHasItsOwnHint(t *testing.T) {
 	for message, fields := range wire.Schema {
 		require.Zero(t, findJSONField(wire.MessageType(message), nil))
+		require.LessOrEqual(t, len(fields), maxFieldCount)
 		for number, field := range fields {
 			if field.Name != "" {
 				require.EqualValues(t, number, jsonFieldHints[message][hashJSONKey([]byte(field.Name))], field.Name)
