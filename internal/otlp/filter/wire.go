@@ -67,12 +67,16 @@ func decodeVarint(data []byte) uint64 {
 
 // splitAttribute returns the key and the AnyValue of a KeyValue. It allocates only if the value occurs several times.
 func splitAttribute(attribute []byte) (key, anyValue []byte) {
-	// Encoders write one key and then one value, whose lengths usually have one byte.
-	if len(attribute) >= 2 && attribute[0] == wire.TagKey && attribute[1] < 0x80 {
+	// Encoders write one key and one value, whose lengths usually have one byte. The Collector writes the value first.
+	if len(attribute) >= 2 && attribute[1] < 0x80 {
 		end := 2 + int(attribute[1])
-		if size := len(attribute) - end - 2; size >= 0 && size < 0x80 &&
-			attribute[end] == wire.TagValue && int(attribute[end+1]) == size {
-			return attribute[2:end], attribute[end+2:]
+		if size := len(attribute) - end - 2; size >= 0 && size < 0x80 && int(attribute[end+1]) == size {
+			switch [...]byte{attribute[0], attribute[end]} {
+			case [...]byte{wire.TagKey, wire.TagValue}:
+				return attribute[2:end], attribute[end+2:]
+			case [...]byte{wire.TagValue, wire.TagKey}:
+				return attribute[end+2:], attribute[2:end:end]
+			}
 		}
 	}
 	for fields := (reader{rest: attribute}); fields.readField(); {
