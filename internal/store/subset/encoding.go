@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"flowdedup/internal/platform/codec"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
 )
@@ -63,12 +64,14 @@ func (r *wordReader) readFingerprint() (fingerprint model.Fingerprint) {
 	return fingerprint
 }
 
+// fixedWordCount words precede the tokens of a candidate. The last has their number.
+const fixedWordCount = 7
+
 // CandidateList has a packed encoding.
 type CandidateList []Candidate
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (l CandidateList) MarshalBinary() ([]byte, error) {
-	const fixedWordCount = 7
 	wordCount := 0
 	for index := range l {
 		wordCount += fixedWordCount + len(l[index].Tokens)
@@ -84,10 +87,29 @@ func (l CandidateList) MarshalBinary() ([]byte, error) {
 	return data, nil
 }
 
+// UnmarshalCBOR is UnmarshalBinary without the decoder's copy of the byte string.
+func (l *CandidateList) UnmarshalCBOR(data []byte) error {
+	var content codec.View
+	if err := content.UnmarshalCBOR(data); err != nil {
+		return err
+	}
+	return l.UnmarshalBinary(content)
+}
+
+// countCandidates returns the number of candidates that start in words.
+func countCandidates(words []uint64) (count int) {
+	for ; len(words) >= fixedWordCount; count++ {
+		tokenCount := words[fixedWordCount-1]
+		words = words[fixedWordCount:]
+		words = words[min(tokenCount, uint64(len(words))):]
+	}
+	return count
+}
+
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (l *CandidateList) UnmarshalBinary(data []byte) error {
 	r := newWordReader(data)
-	for *l = nil; len(r.words) > 0; {
+	for *l = slices.Grow(CandidateList(nil), countCandidates(r.words)); len(r.words) > 0; {
 		c := Candidate{Fingerprint: r.readFingerprint(), Start: model.Time(r.readWord())}
 		band, rootWord, sizes, tokenCount := r.readWord(), r.readWord(), r.readWord(), r.readWord()
 		c.root = root{
