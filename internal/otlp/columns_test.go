@@ -51,7 +51,7 @@ func (l *columnLog) addRecord(t testing.TB, record []byte) {
 	l.size += len(record)
 	if missing := l.defined.AppendMissing(nil, record); len(missing) > 0 {
 		definitions := l.dictionary.EncodeDefinitions(missing)
-		entries, err := columns.DecodeDefinitions(definitions)
+		entries, err := columns.DecodeDefinitions(new([]byte), definitions)
 		require.NoError(t, err)
 		for index, id := range missing {
 			l.entries[id] = append([]byte{}, entries[index]...)

@@ -46,7 +46,7 @@ func TestRecordOfFormatVersion5IsRead(t *testing.T) {
 	require.NoError(t, err)
 	definitions, err := base64.StdEncoding.DecodeString(version5Definitions)
 	require.NoError(t, err)
-	entries, err := columns.DecodeDefinitions(definitions)
+	entries, err := columns.DecodeDefinitions(new([]byte), definitions)
 	require.NoError(t, err)
 	log := newColumnLog(newRules("long"))
 	for index, entry := range entries {

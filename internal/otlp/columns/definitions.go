@@ -56,13 +56,14 @@ func EncodeDefinitions(generation uint32, ids []EntryID, entries [][]byte) []byt
 	return output[:len(output)+len(s2.Encode(output[len(output):cap(output)], contents))]
 }
 
-// DecodeDefinitions returns the contents of the entries in definitions, in the order of its Listing and in new memory.
-func DecodeDefinitions(definitions []byte) (entries [][]byte, err error) {
+// DecodeDefinitions returns the contents of the entries in definitions, in the order of its Listing. They are parts of
+// buffer, which it overwrites or replaces.
+func DecodeDefinitions(buffer *[]byte, definitions []byte) (entries [][]byte, err error) {
 	listing, compressed, err := CutListing(definitions)
 	if err != nil {
 		return nil, err
 	}
-	contents, err := decompressS2(new([]byte), compressed, MaxRequestSize)
+	contents, err := decompressS2(buffer, compressed, MaxRequestSize)
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,7 @@ func (n *testNode) requireEqualContent(t testing.TB, request []byte, received *r
 // newLogReader provides only the definitions that a log with payload has.
 func newLogReader(t testing.TB, payload otlp.Payload) otlp.DefinitionReader {
 	ids := new(columns.EntrySet).AppendMissing(nil, payload.Data)
-	definitions, err := columns.DecodeDefinitions(payload.Dictionary.EncodeDefinitions(ids))
+	definitions, err := columns.DecodeDefinitions(new([]byte), payload.Dictionary.EncodeDefinitions(ids))
 	require.NoError(t, err)
 	return func(generation uint32, id columns.EntryID) ([]byte, error) {
 		require.Equal(t, payload.Dictionary.GetGeneration(), generation)

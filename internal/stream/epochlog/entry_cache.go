@@ -17,6 +17,9 @@ const (
 	maxCachedEntriesSize     = 128 << 20
 )
 
+// definitionBuffers holds *[]byte for decompressed definitions, of which a table usually lacks only a few.
+var definitionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // entryTable holds decoded entries of one generation of a dictionary. It is safe for concurrent use.
 type entryTable struct {
 	mutex sync.RWMutex
@@ -47,7 +50,9 @@ func (t *entryTable) hasEntries(listing columns.Listing) bool {
 // addDefinitions adds the entries of a Definitions record's payload.
 func (t *entryTable) addDefinitions(payload []byte) error {
 	const sliceSize = 24
-	entries, err := columns.DecodeDefinitions(payload)
+	buffer := definitionBuffers.Get().(*[]byte)
+	defer definitionBuffers.Put(buffer)
+	entries, err := columns.DecodeDefinitions(buffer, payload)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index, entry := range entries {

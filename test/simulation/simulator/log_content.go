@@ -106,7 +106,7 @@ func (c requestContent) isInColumns(log []byte, isDamaged bool) bool {
 	// The log's own definitions precede, and so replace, a reused file's earlier ones, which a damaged log includes.
 	for _, payload := range slices.Backward(listPayloads(log, otlp.Definitions)) {
 		listing, _, _ := columns.CutListing(payload)
-		decoded, _ := columns.DecodeDefinitions(payload) // A damaged record defines nothing.
+		decoded, _ := columns.DecodeDefinitions(new([]byte), payload) // A damaged record defines nothing.
 		for index, entry := range decoded {
 			entries[entryKey{listing.GetGeneration(), listing.GetID(index)}] = entry
 		}
