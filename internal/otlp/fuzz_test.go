@@ -126,7 +126,8 @@ func checkRendering(t *testing.T, storedData []byte) (document []byte) {
 	document, err := otlpjson.AppendJSON(nil, storedData)
 	require.NoError(t, err)
 	require.True(t, json.Valid(document) && utf8.Valid(document), "%q", document)
-	if len(storedData) > 0 {
+	// Data with only unknown fields, such as the note about an ignored key, is no part of a trace.
+	if fields := (wire.FieldReader{Data: storedData}); fields.FindField(wire.TagResourceSpans) {
 		require.LessOrEqual(t, len(document), otlpjson.MeasureJSON(storedData))
 	} else {
 		require.JSONEq(t, `{"resourceSpans":[]}`, string(document))
@@ -140,6 +141,7 @@ func checkRendering(t *testing.T, storedData []byte) (document []byte) {
 // FuzzTranscodeJSON checks that only valid JSON is accepted, and that the result is well-formed protobuf.
 func FuzzTranscodeJSON(f *testing.F) {
 	f.Add(completeDocument)
+	f.Add(`{"0":{}}`)
 	for document := range listInvalidDocuments() {
 		f.Add(document)
 	}
