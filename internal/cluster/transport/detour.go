@@ -163,7 +163,7 @@ func (t *Transport) endRouteCheck(address string) {
 // checkRoute maintains a detour to address until it responds directly or has no intermediaries. It returns at once
 // if another goroutine is doing so.
 func (t *Transport) checkRoute(address string) {
-	if t.topology.Load() == nil || address == t.ownAddress {
+	if t.topology.Load() == nil || address == t.ownAddress || t.lifetime.Err() != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(t.lifetime)

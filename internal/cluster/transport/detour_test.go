@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/testkit/simhost"
 )
 
@@ -70,6 +73,30 @@ func TestCallsTakeADetourUntilThePartitionHeals(t *testing.T) {
 			require.Empty(t, client.ListDetours())
 		})
 	}
+}
+
+// countingNetwork counts the calls of Dial.
+type countingNetwork struct {
+	host.Network
+	dialCount atomic.Int32
+}
+
+func (n *countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n.dialCount.Add(1)
+	return n.Network.Dial(ctx, address)
+}
+
+func TestClosedTransportChecksNoRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &countingNetwork{Network: simhost.NewWorld(1).GetMachine("client").Start().Network}
+		client := transport.New(network, slog.New(slog.DiscardHandler))
+		client.EnableDetours(fixedTopology{})
+		client.Close()
+		_, err := echoMethod.Call(t.Context(), client, serverPeer, &echoMessage{})
+		require.Error(t, err)
+		time.Sleep(time.Minute)
+		require.LessOrEqual(t, network.dialCount.Load(), int32(1))
+	})
 }
 
 func TestSlowOrPausedPeerGetsNoDetour(t *testing.T) {
