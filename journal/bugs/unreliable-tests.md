@@ -37,7 +37,8 @@ reading after that. It now begins 100 ms earlier, and the test's conditions are 
 
 `TestRolledBackGroupContinuesFromRunningMember` failed in about 1 of 150 runs, through a fault of the product. A restarted metadata replica skipped its witnesses if a majority of
 its group was already validated. If all three had old disks, it could then become the first leader before it had seen a newer record, and the cluster forgot the later streams.
-It now waits for the witnesses until a leader has answered its process, which a majority that has kept running does at once.
+A majority now replaces the witnesses only if one of its nodes has a state from a leader.
+Always waiting for the witnesses was tried first. It delayed an ordinary restart's validation by a tick, past `/readyz`, and stopping the next node at once then cost the quorum.
 `TestRolledBackReplicaThatReachesNoWitnessLeadsFromNoOldState` failed in every run without the fix.
 
 ## Values that were damaged only in the log

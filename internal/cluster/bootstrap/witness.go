@@ -11,8 +11,8 @@ import (
 )
 
 // Former replicas of the metadata group that restart with old disks cannot tell from each other that the
-// group has moved. The other members can: they are witnesses. Until a leader has answered its
-// process, a restarted replica therefore waits until it has compared its record with every live member's.
+// group has moved. The other members can: they are witnesses. Unless a majority of its group has had a
+// leader, a restarted replica therefore waits until it has compared its record with every live member's.
 
 // recordWitness keeps the lowest version that node reports. A running node's version increases constantly, and a
 // node can lose its disk before its record has been fetched.

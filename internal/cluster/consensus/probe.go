@@ -43,6 +43,8 @@ type probeResponse struct {
 	AppliedIndex, AppliedTerm uint64 `cbor:",omitempty"`
 	// IsCurrent is true for a validated replica that has reached its vote floor.
 	IsCurrent bool
+	// HasStoredPlacement is true if the node's placement has ListPendingWitnesses, and so is not from a leader.
+	HasStoredPlacement bool `cbor:",omitempty"`
 	// IsProberRolledBack is set by a leader to which the prober acknowledged entries that it no longer has.
 	IsProberRolledBack bool
 	// IsProberLearner is set by a leader, confirmed by a quorum, if the prober has never been a voter.
@@ -71,6 +73,7 @@ func (s *Service) handleProbe(ctx context.Context, request *probeRequest) (*prob
 		response := &probeResponse{Node: s.config.Process.Node, Address: s.config.Address, Record: group.record}
 		response.Quarantined, response.IsMergePending = group.quarantined, group.isMergePending
 		response.StoreID, response.HasQuarantine = s.config.Process.StoreID, s.store.HasQuarantine()
+		response.HasStoredPlacement = group.placement.ListPendingWitnesses != nil
 		if r := group.replica; r != nil {
 			response.Last, response.IsCurrent = r.log.getLastPosition(), r.node != nil && r.hasReachedVoteFloor()
 			response.AppliedIndex = r.appliedIndex

@@ -67,8 +67,9 @@ type Placement struct {
 	// Readded lists the nodes that have joined under the ID of a removed node. A membership that still
 	// names such a node has its old address. Store IDs are ignored.
 	Readded []Peer
-	// ListPendingWitnesses, if set, returns the nodes that may know a newer placement than this one. While there
-	// are any, a restarted replica is not validated. It is called after StateMachine.Load, and must not block.
+	// ListPendingWitnesses is set in a placement that is not from a leader, and returns the nodes that may know a newer
+	// one. While there are any, a restarted replica is validated only by a majority of current voters, of which one has
+	// a leader's placement. It is called after StateMachine.Load, and must not block.
 	ListPendingWitnesses func() []model.NodeID
 }
 

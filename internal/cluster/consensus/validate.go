@@ -176,8 +176,12 @@ func (r *replica) findObstacle(results probeResults) string {
 	if results.mayLackCommittedEntries() {
 		return ", because emptied or damaged disks may have held committed entries that no intact replica has"
 	}
-	// A current majority is no substitute: its replicas may have old disks too, and this one could become their leader.
-	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil {
+	// A change of the membership needs a majority, so one of a current majority would know of it. But until that majority
+	// has had a leader, all of its disks may be old, and this replica could lead it without having seen a newer state.
+	isConfirmed := results.hasCurrentQuorum() && slices.ContainsFunc(results, func(response *probeResponse) bool {
+		return response.IsCurrent && !response.HasStoredPlacement
+	})
+	if listWitnesses := r.group.placement.ListPendingWitnesses; listWitnesses != nil && !isConfirmed {
 		if pending := listWitnesses(); len(pending) > 0 {
 			return fmt.Sprintf(" by nodes %v, which may know a newer placement", pending)
 		}
