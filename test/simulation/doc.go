@@ -20,6 +20,7 @@
 //   - With one fault at a time, a request to a working node succeeds within 1 s, and one to an agent within 1.5 s.
 //   - With agents, a trace is readable by ID within its lookback, a pinned one is stored whole, and every spool is
 //     delivered.
+//   - With personal data, no read or file has a card number or an erased value, and a search finds every other trace.
 //   - With a short retention, no bucket expires early or returns, and flow histories and trace lookups agree with the
 //     retained buckets.
 //   - After the faults, every member answers a read. Within 2 minutes each, every bucket is sealed, status returns to

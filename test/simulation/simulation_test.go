@@ -155,6 +155,15 @@ func TestAgentSeeds(t *testing.T) {
 	})
 }
 
+// TestPersonalDataSeeds runs a tenth as many seeds as TestSeeds.
+func TestPersonalDataSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, getSimulator(t, "personal-data"), *firstSeed, (*seedCount+9)/10, func(result runResult) bool {
+		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+		return true
+	})
+}
+
 func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 	t.Parallel()
 	program := getSimulator(t, "partial-partition")

@@ -53,15 +53,15 @@ func setPanicHandler(handle func(processID uint16))
 func main() {
 	nodeCount := flag.Int("nodes", 0, "number of nodes; 0 draws a small cluster")
 	faults := flag.String("faults", "mixed",
-		"fault schedule: mixed, partial-partition, overload, slow-machine, busy-failover, archive, agents or "+
-			"faulty-holders")
+		"fault schedule: mixed, partial-partition, overload, slow-machine, busy-failover, archive, agents, "+
+			"faulty-holders or personal-data")
 	flag.Parse()
 	injectFaults := map[string]func(*cluster){
 		"mixed": (*cluster).injectFaults, "partial-partition": (*cluster).injectLongPartialPartition,
 	}[*faults]
 	runLoad := map[string]func(uint64, *slog.Logger){
 		"overload": runOverload, "slow-machine": runSlowMachine, "busy-failover": runBusyFailover, "archive": runArchive,
-		"agents": runAgents, "faulty-holders": runFaultyHolders,
+		"agents": runAgents, "faulty-holders": runFaultyHolders, "personal-data": runPersonalData,
 	}[*faults]
 	seed, err := strconv.ParseUint(flag.Arg(0), 10, 64)
 	if err != nil || injectFaults == nil && runLoad == nil ||
