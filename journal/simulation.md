@@ -263,3 +263,28 @@ With 34 further seeds and eight further bugs, the stage took 228 s on 14 cores o
 | Seeds 146, 168 and 190: a keep rule kept less than its limit with one fault at a time | Open. The shard was 30 s behind with kept traces, which docs/keeping.md permits and the verifier does not. All have small limits and a hub. Seed 344 of the mixed schedule fails alike, without agents, pins or a hub. |
 
 A planted bug that omits the deadline of an attempt was not caught in 200 seeds, and is not in the list. Probably a node that wakes sees the cancellation first.
+
+## Coverage of the later features
+
+| Feature | Schedule |
+|---|---|
+| Traffic counters | `mixed`, `agents` and `archive` |
+| Keep rules | A third of the seeds of those |
+| Pins, recovery, spools, masking in the agent | `agents` |
+| The archive, and links into it | `archive` |
+| Masking in the nodes, erasure, search | `personal-data` |
+
+`personal-data` has a load of its own, because the verifier requires unchanged spans. Seeds 1 to 300 passed. Three temporary bugs were each caught by seeds 1, 3 and 5: no masking, an erasure that selects
+nothing, and a rewrite that skips its traces. Its search of the disks finds no value that compression has changed, and its reads follow the faults, so it does not check the 60 s.
+
+## Seeds from 61000001 on
+
+The seeds take turns among `mixed`, `agents` and `archive`: seed `n` has the schedule with the index `n / 2 % 3`. One costs about 5 CPU-seconds, and its profile is still flat.
+Huge pages saved about a tenth, in six pairs of runs on a busy machine.
+
+| Seeds | Failure | Cause and fix |
+|---|---|---|
+| 61000150, 61000624, 61001008 | A group never got its archived targets. | The store never answered one read, which had no timeout, so the shard followed no further link. A read now ends after a minute. |
+| 61000252, 61000714 | The same, for large groups under small limits. | The check's. It waited 2 minutes, as for sealing, but the promise is 10. The seeds end after 256 and 237 s. |
+
+All five pass on replay with these changes.
