@@ -179,7 +179,7 @@ func (c *cluster) checkErasureIsComplete() error {
 	return err
 }
 
-// requireAbsenceFromDisks searches the synced files of the members. It cannot find a value that compression has changed.
+// requireAbsenceFromDisks searches the members' synced files. It finds no value that compression has changed.
 func (c *cluster) requireAbsenceFromDisks(value string) {
 	for _, s := range c.listMembers() {
 		synced := s.CloneSyncedFiles()
