@@ -64,3 +64,19 @@ the ranking of changes reading no shapes, 50 users on the same three cores compl
 
 A search for slow spans read every trace. A trace now has a term for each power of two up to its longest span, so `duration > X` is one lookup.
 An upper bound on durations, and the few tags that only Jaeger's model has, still read the whole range.
+
+## Trends of sealed buckets
+
+A node now keeps the shifts and surges of sealed buckets, and `changes` ranks its flows from their counts alone. On three busy cores at 400,000 flows, with equal answers:
+
+| Request | ms before | ms after | CPU ms before | CPU ms after |
+|---|---|---|---|---|
+| `changes`, first on a node | 1,710 to 2,450 | 1,830 to 2,120 | 4,730; 5,050 | 4,660 |
+| The same again | 960 to 1,410 | 350 to 480 | 2,570; 2,690 | 760 |
+| Text search; `difference` (unchanged) | 470 to 740 | 520 to 690 | 1,280 to 1,350 | 1,390 to 1,570 |
+
+With 50 users at 40,000 flows and 200,000 spans/s, all on those cores, the median of `changes` fell from 1.5 and 1.9 s to 0.65 s. The slowest read took 3.3 s instead of 4.5 and 5.0 s,
+so **the target of 1 s is still missed** there. The users need about 0.8 cores. The ranking alone saved about 6 ms of a brief request, which is within the noise. A range with the open bucket is not kept.
+
+`time_reads.sh` had started to time directly after a restart, when the new leaders index the shapes for about 15 CPU-seconds. One `changes` took 6.2 s then. The script now waits.
+A request keeps about five threads of each node runnable, so more cores should shorten it. The rest of the profiles is flat: no function has over 17%, which is the decompression of shapes.

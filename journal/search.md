@@ -30,7 +30,17 @@ Three nodes, 16 shards and 510,000 stored traces of 6.7 spans, on a machine with
 | Two common values that 1% of the spans combine: each shard asked for a whole page; for its share first | 1,250 to 1,480 ms; 160 to 210 ms |
 | A regular expression with one match | 3.5 to 5.5 s |
 
-A segment costs a search 24 µs, so a week of 40,000 segments would take about 1 CPU-second, divided over the shards. **A week was not measured**, nor were pages that are not in memory.
+A segment costs a search 24 µs, so a week of 40,000 segments would take about 1 CPU-second, divided over the shards. Pages that are not in memory were not measured. A shard reads its 2,460 in turn, so a disk must answer
+in under 0.4 ms.
+
+A week was then measured by its share of a shard: `bench/reads --buckets 126` stored 5.04 million traces in two shards, on three nodes, three busy cores and tmpfs. Each row has ten absent values.
+Five present ones took 39 to 63 ms, and were found. So a week in 16 shards is about 0.7 CPU-seconds, on up to 16 cores. The older traces had only the attributes of flow identity,
+which changes the number of a segment's pages, but not their size.
+
+| Buckets searched | 1 | 32 | 63 | 126 |
+|---|---|---|---|---|
+| ms | 14 to 33 | 21 to 32 | 27 to 44 | 35 to 50 |
+| CPU time of all nodes, ms | 42 | 49 | 69 | 87 |
 
 Indexing took 40 µs a trace, a little more than storing it: 14 for the terms, and the rest for reading and expanding it, in batches that were then enlarged. That is under 0.01 cores at 40,000 flows in
 10 minutes, but 10% of the nodes' time in this run, whose buckets were 5 s long.

@@ -121,7 +121,7 @@ func TestChangesListSurgesSlowTailsAndVersions(t *testing.T) {
 	cluster, traffic := harness.Start(t, harness.Options{}), &routeTraffic{request: ptrace.NewTraces()}
 	const usual = 20 * time.Millisecond
 	declined := harness.Span{Service: "bank", IsError: true}
-	var from string
+	var from, to string
 	for _, isIncident := range []bool{false, true} {
 		failureCount, slowCount, browseFactor := 2, 0, 1
 		if isIncident {
@@ -136,7 +136,8 @@ func TestChangesListSurgesSlowTailsAndVersions(t *testing.T) {
 		traffic.addTraces(5*browseFactor, "browse", usual, harness.Span{Service: "cache", IsError: true})
 		traffic.addTraces(1500-slowCount, "read", usual, harness.Span{Service: "cache"})
 		traffic.addTraces(slowCount, "read", time.Second, harness.Span{Service: "cache"})
-		from = api.FormatTime(traffic.sendRequest(cluster).Start)
+		bucket := traffic.sendRequest(cluster)
+		from, to = api.FormatTime(bucket.Start), api.FormatTime(bucket.End)
 	}
 	changes := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from)
 	require.Equal(t, []int{1, 1, 1}, []int{changes.SurgeCount, changes.ShiftedCount, changes.NewCount})
@@ -147,6 +148,19 @@ func TestChangesListSurgesSlowTailsAndVersions(t *testing.T) {
 	for service, expected := range map[string]int{"bank": 1, "cache": 0} {
 		filtered := runJSONInspection[api.Changes](t, cluster, "changes", "--from", from, "--service", service)
 		require.Len(t, filtered.Surges, expected, service)
+	}
+	for range 2 { // The node keeps the trends of sealed buckets, for each selection.
+		readSealed := func(service, offset string) *api.Changes {
+			parameters := url.Values{"from": {from}, "to": {to}, "service": {service}, "offset": {offset}}
+			sealed, err := cluster.Nodes[0].Client.GetChanges(t.Context(), parameters)
+			require.NoError(t, err)
+			return sealed
+		}
+		sealed := readSealed("", "0")
+		require.Equal(t, changes.Shifted, sealed.Shifted)
+		require.Equal(t, changes.Surges, sealed.Surges)
+		require.Empty(t, readSealed("", "1").Surges)
+		require.Empty(t, readSealed("cache", "0").Surges)
 	}
 }
 

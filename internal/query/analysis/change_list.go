@@ -119,7 +119,7 @@ func (l *changeList) readPage(ctx context.Context, areFailuresFirst bool) ([]api
 	}
 	candidates := skipPrefix(l.top.ListItems(), l.offset-l.offset%rankedBlockSize)
 	ranked := make([]rankedPresence, 0, len(candidates))
-	err := l.VisitKeys(ctx, listNewestKeys(candidates), registry.WithoutShape, func(record *registry.Record) error {
+	err := l.VisitKeys(ctx, listNewestKeys(candidates), registry.CountsOnly, func(record *registry.Record) error {
 		hasFailures := areFailuresFirst && record.Counts.ErrorCount > 0
 		ranked = append(ranked, rankedPresence{candidates[len(ranked)], record.Counts.TraceCount, hasFailures})
 		return nil

@@ -14,8 +14,8 @@ import (
 
 // shift covers all duration bands of one flow, because it moves traces between them.
 type shift struct {
-	*registry.FlowDurations
-	trend.Shift
+	Flow   *registry.FlowDurations
+	Change trend.Shift
 }
 
 // shiftList collects the flows whose durations differ between two ranges.
@@ -32,8 +32,9 @@ func (r *reader) newShiftList(selection *changeSelection) *shiftList {
 
 // compareShifts puts slower flows first, and then those whose traces have gained or saved more time.
 func compareShifts(left, right shift) int {
-	return cmp.Or(cmp.Compare(right.Ratio, 1)-cmp.Compare(left.Ratio, 1),
-		cmp.Compare(right.getChangedSeconds(), left.getChangedSeconds()), left.Shown.Key.Compare(right.Shown.Key))
+	return cmp.Or(cmp.Compare(right.Change.Ratio, 1)-cmp.Compare(left.Change.Ratio, 1),
+		cmp.Compare(right.getChangedSeconds(), left.getChangedSeconds()),
+		left.Flow.Shown.Key.Compare(right.Flow.Shown.Key))
 }
 
 // addFlow ignores a flow that has not shifted.
@@ -47,26 +48,25 @@ func (l *shiftList) addFlow(ctx context.Context, flow *registry.FlowDurations) e
 	return cmp.Or(err, l.RetainMemory(ctx, (len(l.top.Items)-oldLength)*query.RecordMemory))
 }
 
-// readPage returns the page and the length of the whole list.
-func (l *shiftList) readPage(ctx context.Context) ([]api.ShiftedFlow, int, error) {
-	page := skipPrefix(l.top.ListItems(), l.offset)
+func (r *reader) describeShifts(ctx context.Context, page []shift) ([]api.ShiftedFlow, error) {
 	keys := make([]registry.RecordKey, len(page))
 	for index, found := range page {
-		keys[index] = found.Shown.Key
+		keys[index] = found.Flow.Shown.Key
 	}
-	flows, err := l.DescribeKeys(ctx, keys)
+	flows, err := r.DescribeKeys(ctx, keys)
 	shifted := make([]api.ShiftedFlow, len(flows))
 	for index, flow := range flows {
+		durations, change := page[index].Flow, page[index].Change
 		shifted[index] = api.ShiftedFlow{
-			Flow: flow, Percentile: page[index].Percentile, Ratio: math.Round(page[index].Ratio*1000) / 1000,
-			Duration:         records.ConvertHistogram(page[index].Current, math.MaxInt64),
-			BaselineDuration: records.ConvertHistogram(page[index].Baseline, math.MaxInt64),
+			Flow: flow, Percentile: change.Percentile, Ratio: math.Round(change.Ratio*1000) / 1000,
+			Duration:         records.ConvertHistogram(durations.Current, math.MaxInt64),
+			BaselineDuration: records.ConvertHistogram(durations.Baseline, math.MaxInt64),
 		}
 	}
-	return shifted, l.top.Count, err
+	return shifted, err
 }
 
 // getChangedSeconds returns the time that a slower flow has added, or a faster one has saved.
 func (s shift) getChangedSeconds() float64 {
-	return s.AddedSeconds * float64(cmp.Compare(s.Ratio, 1))
+	return s.Change.AddedSeconds * float64(cmp.Compare(s.Change.Ratio, 1))
 }

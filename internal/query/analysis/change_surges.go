@@ -21,8 +21,8 @@ type surgeList struct {
 }
 
 type surge struct {
-	key               registry.RecordKey
-	current, baseline trend.Share
+	Key               registry.RecordKey
+	Current, Baseline trend.Share
 }
 
 func (l *surgeList) addPage(ctx context.Context, page *registry.ComparisonPage) error {
@@ -44,45 +44,45 @@ func (l *surgeList) listSurges() (surges []surge) {
 	for _, flow := range l.failing {
 		traces := l.rootTraces[flow.Root]
 		found := surge{
-			key:      flow.Shown.Key,
-			current:  trend.Share{Count: flow.Errors.Current, Total: traces.Current},
-			baseline: trend.Share{Count: flow.Errors.Baseline, Total: traces.Baseline},
+			Key:      flow.Shown.Key,
+			Current:  trend.Share{Count: flow.Errors.Current, Total: traces.Current},
+			Baseline: trend.Share{Count: flow.Errors.Baseline, Total: traces.Baseline},
 		}
-		if found.current.HasSurged(found.baseline) {
+		if found.Current.HasSurged(found.Baseline) {
 			surges = append(surges, found)
 		}
 	}
 	slices.SortFunc(surges, func(left, right surge) int {
-		return cmp.Or(cmp.Compare(right.current.CountExcess(right.baseline), left.current.CountExcess(left.baseline)),
-			left.key.Compare(right.key))
+		return cmp.Or(cmp.Compare(right.Current.CountExcess(right.Baseline), left.Current.CountExcess(left.Baseline)),
+			left.Key.Compare(right.Key))
 	})
 	return surges
 }
 
-// readPage returns the page and the length of the whole list.
-func (l *surgeList) readPage(ctx context.Context) ([]api.SurgedFlow, int, error) {
-	var matches []*surge
-	getKey := func(found *surge) registry.RecordKey { return found.key }
+// selectPage returns the page and the length of the whole list.
+func (l *surgeList) selectPage(ctx context.Context) ([]surge, int, error) {
+	var matches []surge
+	getKey := func(found *surge) registry.RecordKey { return found.Key }
 	err := visitMatches(ctx, l.reader, &l.labels, l.listSurges(), getKey, func(found *surge) error {
-		matches = append(matches, found)
+		matches = append(matches, *found)
 		return nil
 	})
-	if err != nil {
-		return nil, 0, err
-	}
-	page := query.TakePrefix(skipPrefix(matches, l.offset), l.limit)
+	return query.TakePrefix(skipPrefix(matches, l.offset), l.limit), len(matches), err
+}
+
+func (r *reader) describeSurges(ctx context.Context, page []surge) ([]api.SurgedFlow, error) {
 	keys := make([]registry.RecordKey, len(page))
 	for index, found := range page {
-		keys[index] = found.key
+		keys[index] = found.Key
 	}
-	flows, err := l.DescribeKeys(ctx, keys)
+	flows, err := r.DescribeKeys(ctx, keys)
 	surged := make([]api.SurgedFlow, len(flows))
 	for index, flow := range flows {
 		surged[index] = api.SurgedFlow{
-			Flow: flow, Failures: convertShare(page[index].current), BaselineFailures: convertShare(page[index].baseline),
+			Flow: flow, Failures: convertShare(page[index].Current), BaselineFailures: convertShare(page[index].Baseline),
 		}
 	}
-	return surged, len(matches), err
+	return surged, err
 }
 
 func convertShare(share trend.Share) api.FailureShare {

@@ -52,10 +52,37 @@ func (r *reader) findTrends(
 	if len(buckets.Current) == 0 || len(buckets.Baseline) == 0 {
 		return nil
 	}
+	key := []any{"trends", buckets, selection.labels.Service, selection.offset, selection.limit}
+	found, err := records.ComputeIfChanged(ctx, &r.Reader, both, key, func() (trendPages, error) {
+		return r.compareBuckets(ctx, buckets, selection)
+	})
+	if err != nil {
+		return err
+	}
+	changes.ShiftedCount, changes.SurgeCount = found.ShiftCount, found.SurgeCount
+	changes.Shifted, err = r.describeShifts(ctx, found.Shifts)
+	if err != nil {
+		return err
+	}
+	changes.Surges, err = r.describeSurges(ctx, found.Surges)
+	return err
+}
+
+// trendPages has the selected page and the whole length of both lists.
+type trendPages struct {
+	Shifts                 []shift
+	Surges                 []surge
+	ShiftCount, SurgeCount int
+}
+
+func (r *reader) compareBuckets(
+	ctx context.Context, buckets registry.ComparedBuckets, selection *changeSelection,
+) (found trendPages, err error) {
 	// The filter has buffers, and the other lists of changes use it concurrently.
-	own := *selection
-	own.labels = shape.Filter{Service: selection.labels.Service}
-	shifts, surges := r.newShiftList(&own), &surgeList{reader: r, changeSelection: &own}
+	own := &changeSelection{
+		labels: shape.Filter{Service: selection.labels.Service}, offset: selection.offset, limit: selection.limit,
+	}
+	shifts, surges := r.newShiftList(own), &surgeList{reader: r, changeSelection: own}
 	hasComparisons := r.State.AllowsFormat(model.FormatVersion6)
 	buckets.OmitsShifts = !hasComparisons || r.hasBands(slices.Concat(buckets.Current, buckets.Baseline))
 	if buckets.OmitsShifts {
@@ -67,14 +94,11 @@ func (r *reader) findTrends(
 		err = r.scanComparisons(ctx, buckets, shifts, surges)
 	}
 	if err != nil {
-		return err
+		return found, err
 	}
-	changes.Shifted, changes.ShiftedCount, err = shifts.readPage(ctx)
-	if err != nil {
-		return err
-	}
-	changes.Surges, changes.SurgeCount, err = surges.readPage(ctx)
-	return err
+	found.Shifts, found.ShiftCount = skipPrefix(shifts.top.ListItems(), own.offset), shifts.top.Count
+	found.Surges, found.SurgeCount, err = surges.selectPage(ctx)
+	return found, err
 }
 
 func (r *reader) scanComparisons(

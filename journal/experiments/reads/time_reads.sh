@@ -27,6 +27,7 @@ time_users() {
 
 time_large_store() {
   start_cluster 0-8 "$directory/large" "$port"
+  sleep 20 # New leaders first index the shapes, for about 15 CPU-seconds.
   taskset -c 9 "$reads" --data-dir "$directory/large" --flows 400000 --buckets 3 --repeats 3 \
     --only '^flows, [pbt]|nearest|changes, last b|Grafana services|slow spans|absent value' | awk '{NF -= 1; $(NF - 2) = $(NF - 4) = ""} 1'
 }
