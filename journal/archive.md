@@ -38,7 +38,7 @@ All are single runs on a busy machine, with the clusters of one table side by si
 | 80,000 spans/s, 40,000 flows, periods of 30 s | 7,046 | 7,165 (+2%) | 6,883 (-2%) |
 
 In the first row the archive has 4.5% of the profile with a directory, and 2.8% with S3. So the differences are partly noise, and the cost is about 60 to 100 ns a span.
-A node that needs less than 1,000 ns a span would be near the limit of 10%.
+With agents at 400,000 spans/s the archive had 8.7% of one profile, of which 6.1 were the kernel's writes to tmpfs. A node that needs less than 1,000 ns a span would be near the limit of 10%.
 
 | Read from S3 | ms |
 |---|---|

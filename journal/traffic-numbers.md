@@ -45,6 +45,9 @@ the script's timeout.** The figures are ns a span with the counting, minus those
 
 **The limit of 8% is still missed on the default load.** Its acknowledgement p99 fell from 143 and 159 ms to 63 and 65, as without the counting.
 
+[`feature_costs.sh`](experiments/reads/feature_costs.sh) measures this cost beside that of the archive and of ten keep rules. With two clusters at 250,000 spans/s on three
+overloaded cores, their profiles differed by 11%: collecting 2.9, combining 2.5, applying 2.2, and the rest mostly in the network and Pebble. None was reduced further.
+
 ## Rejected
 
 | Option | Why |
