@@ -76,3 +76,8 @@ The cluster acknowledged 20 million spans/s for 4 minutes, with at most 80 refus
 **The backlog of link groups grew to 175 s.** It keeps the logs, which filled the 22 GiB disk budgets after 250 s, and nodes refused spans. So the run did not reach the end of its bucket,
 was not verified, and had no loss of a zone. The link workers mostly waited for their fetches. A node extracted about 1,000 requests a second, each for little more than one fragment, at 0.25 to 0.3 ms.
 The next step is fewer and cheaper reads: inflating a request's values is a third of one, and the disk call a quarter.
+
+## The fifth run
+
+**Question.** Holders now overlap their sparse reads. Do link groups keep up through a whole bucket, does the verifier agree, and what does the loss of a zone do to that load?
+A third fewer nodes must then hold the logs, so 72 three-core servers replace the 48, for their disks.
