@@ -131,6 +131,11 @@ func (c *clusterOptions) buildLaunchers() (map[int][]string, error) {
 func (o *options) runVerifiedLoad(ctx context.Context, nodes []localcluster.Node, meter *meter) (result, error) {
 	checks := verify.Config{SampleSize: verifySampleSize, SealTimeout: o.Cluster.SealTimeout, Logger: slog.Default()}
 	checks.HasFaults = o.Cluster.KillNode
+	if o.Agents.IsEnabled {
+		// This is the agent's guarantee. With a longer delay every repeated attempt could open a later window, and the
+		// verifier's time would be exponential in their number.
+		checks.MaxSaveDelay = min(4*time.Second, o.Load.Window/2)
+	}
 	for _, node := range nodes {
 		endpoint := node.OTLPHTTP
 		if o.Load.Protocol == loadgen.ProtocolGRPC {
