@@ -42,3 +42,11 @@ A link worker fetched, stored and flushed in sequence. With the [target profile]
 | Sharing open logs between extractions; decoding rows only up to the last selected span | Each would save under a tenth of a read. In a small profile of reads of 78 µs, inflating took 30%, the read 22% from tmpfs, the rows 16%, and opening and closing 8%. |
 | Inflating only a fragment's literals | They are one zstd block, and smaller blocks would enlarge every log. |
 | Following the next groups while a plan is fetched | The traversal would have to see the uncommitted members. |
+
+## Result
+
+In the next run on real machines, 31 of 32 shards had caught up with their links 170 s after the start. The host of the other one's leader withheld 53% of its CPU time.
+That run also had twice the shards, so it does not show the gain of these changes alone.
+
+Three nodes on four shared cores, with data in memory, have no such latency. With `--profile target --rate 100000 --flows 40000 --agents` for 45 s, they took 43 and 40 CPU seconds before, and 44 and 35 after.
+Those runs alternated, and checked no answers.
