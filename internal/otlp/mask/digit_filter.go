@@ -20,20 +20,23 @@ const (
 // the fewer bytes suffice.
 type digitFilter struct {
 	acceptsAll bool
+	// The bytes that starts selects are in the first wordCount words of 8 bytes.
+	wordCount uint8
 	// starts[count-1] has a bit for each offset from which count such bytes may be part of a card number.
 	starts [maxPairCount]uint64
 }
 
 // mayHaveCardNumber does not branch on the digits, which are unpredictable.
 func (f *digitFilter) mayHaveCardNumber(packed []byte) bool {
-	if f.acceptsAll || f.starts == [maxPairCount]uint64{} {
+	if f.acceptsAll || f.wordCount == 0 {
 		return f.acceptsAll
 	}
-	if cap(packed) < filteredSize {
+	end := 8 * int(f.wordCount)
+	if cap(packed) < end {
 		packed = append(make([]byte, 0, filteredSize), packed...)
 	}
 	var decimals, matches uint64
-	for offset := 0; offset < filteredSize; offset += 8 {
+	for offset := 0; offset < end; offset += 8 {
 		// A letter is a half of a byte with its highest bit, and one of the next two.
 		word := binary.LittleEndian.Uint64(packed[offset : offset+8])
 		letters := word & (word<<1 | word<<2)
@@ -112,6 +115,7 @@ func (f *digitFilter) addSequence(sequence digitSequence) {
 		for start := sequence.start; start+pairCount <= sequence.end; start++ {
 			f.starts[pairCount-1] |= 1 << start
 		}
+		f.wordCount = max(f.wordCount, uint8((sequence.end+7)/8))
 	}
 }
 

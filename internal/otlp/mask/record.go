@@ -1,6 +1,7 @@
 package mask
 
 import (
+	"cmp"
 	"runtime"
 	"sync/atomic"
 	"weak"
@@ -21,18 +22,25 @@ type recordChecker struct {
 	record     *columns.Record
 	dictionary *otlp.Dictionary
 	entries    *entryChecks
+	// checks is parallel to record.Entries, and has nil for an entry that is not examined yet.
+	checks []*entryCheck
+	// prefetched only keeps the loads of loadChecks from being removed.
+	prefetched uint8
 }
 
 // entryChecks is indexed by the high and the low byte of a dictionary's IDs. An element is nil until its first use.
 type entryChecks [1 << 8]atomic.Pointer[[1 << 8]atomic.Pointer[entryCheck]]
 
-// entryCheck is what is known of an entry.
+// entryCheck is what is known of a template. Most spans need only digits, which the padding keeps in one cache line.
 type entryCheck struct {
-	// isSuspect is true if the constant bytes have a card number.
-	isSuspect bool
-	digits    digitFilter
-	layout    template.Layout
+	digits digitFilter
+	layout template.Layout
+	_      [40]byte
 }
+
+// suspectEntry stands for each entry whose constant bytes have a card number, and cleanContext for each other resource
+// and scope.
+var suspectEntry, cleanContext = new(entryCheck), new(entryCheck)
 
 // FindReplacements returns the parts of record that have a card number. The IDs of record are those of dictionary.
 func (m *Masker) FindReplacements(record *columns.Record, dictionary *otlp.Dictionary) *otlp.Replacements {
@@ -42,6 +50,7 @@ func (m *Masker) FindReplacements(record *columns.Record, dictionary *otlp.Dicti
 	}
 	defer m.checkers.Put(c)
 	c.record, c.dictionary, c.entries = record, dictionary, m.getEntryChecks(dictionary)
+	c.loadChecks()
 	found := new(otlp.Replacements)
 	for _, group := range record.Groups {
 		found.ChangesContext = found.ChangesContext || c.changesContext(group.Scope, c.detector.ChangesScope) ||
@@ -52,6 +61,7 @@ func (m *Masker) FindReplacements(record *columns.Record, dictionary *otlp.Dicti
 			found.SpanIndexes = append(found.SpanIndexes, index)
 		}
 	}
+	clear(c.checks)
 	c.record, c.dictionary, c.entries = nil, nil, nil
 	return found
 }
@@ -75,16 +85,35 @@ func (c *entryChecks) locateEntry(id columns.EntryID) *atomic.Pointer[entryCheck
 	return &page.Load()[uint8(id)]
 }
 
+// loadChecks fills c.checks. Its cache misses overlap, unlike those between the unpredictable branches of changesSpan.
+func (c *recordChecker) loadChecks() {
+	c.checks = c.checks[:0]
+	for _, entry := range c.record.Entries {
+		c.checks = append(c.checks, c.entries.locateEntry(entry.ID).Load())
+	}
+	for _, check := range c.checks {
+		c.prefetched |= cmp.Or(check, cleanContext).digits.wordCount
+	}
+}
+
+func (c *recordChecker) storeCheck(reference columns.Reference, check *entryCheck) {
+	c.checks[reference.EntryIndex] = check
+	c.entries.locateEntry(c.record.GetID(reference)).Store(check)
+}
+
 func (c *recordChecker) changesContext(context columns.Reference, changes func(fields []byte) bool) bool {
 	id := c.record.GetID(context)
 	if id == columns.Inline {
 		return changes(c.record.GetLiterals(context))
 	}
-	entry := c.entries.locateEntry(id)
-	if entry.Load() == nil {
-		entry.Store(&entryCheck{isSuspect: changes(c.dictionary.GetDefinition(id))})
+	if c.checks[context.EntryIndex] == nil {
+		check := cleanContext
+		if changes(c.dictionary.GetDefinition(id)) {
+			check = suspectEntry
+		}
+		c.storeCheck(context, check)
 	}
-	return entry.Load().isSuspect
+	return c.checks[context.EntryIndex] == suspectEntry
 }
 
 // changesSpan searches the whole span only if one of its parts is suspect, and so applies the exempt keys.
@@ -93,12 +122,11 @@ func (c *recordChecker) changesSpan(span *columns.Span) bool {
 	if id == columns.Inline {
 		return c.detector.ChangesSpan(literals)
 	}
-	entry := c.entries.locateEntry(id)
-	if entry.Load() == nil {
-		entry.Store(c.examineTemplate(c.dictionary.GetDefinition(id)))
+	if c.checks[span.EntryIndex] == nil {
+		c.storeCheck(span.Reference, c.examineTemplate(c.dictionary.GetDefinition(id)))
 	}
-	check, values := entry.Load(), template.Values{Packed: c.record.GetPacked(span)}
-	if !check.isSuspect && !check.digits.mayHaveCardNumber(values.Packed) &&
+	check, values := c.checks[span.EntryIndex], template.Values{Packed: c.record.GetPacked(span)}
+	if check != suspectEntry && !check.digits.mayHaveCardNumber(values.Packed) &&
 		(len(literals) < minSlotSize || check.layout.MeasureSpan(&values, literals, c.keepsSlot) != 0) {
 		return false
 	}
@@ -112,8 +140,8 @@ func (c *recordChecker) keepsSlot(literal []byte, fieldTag byte) bool {
 }
 
 func (c *recordChecker) examineTemplate(definition template.Definition) *entryCheck {
-	return &entryCheck{
-		isSuspect: c.detector.ChangesSpan(definition.GetExample()),
-		digits:    newDigitFilter(definition), layout: template.NewLayout(definition),
+	if c.detector.ChangesSpan(definition.GetExample()) {
+		return suspectEntry
 	}
+	return &entryCheck{digits: newDigitFilter(definition), layout: template.NewLayout(definition)}
 }
