@@ -9,7 +9,10 @@ import (
 
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/pacing"
 )
+
+const defaultMaxCommitDelay = 50 * time.Millisecond
 
 // slowCommitTime is the delay of a request, beyond Config.MaxCommitDelay, from which copying must slow down.
 const slowCommitTime = 50 * time.Millisecond
@@ -22,7 +25,7 @@ type committer struct {
 	// openEpoch is the oldest epoch that can still get blocks, and logs holds its committed ones.
 	openEpoch model.Epoch
 	logs      map[*outputStream]*committedLog
-	pacer     commitPacer
+	pacer     pacing.Pacer
 	hedging   hedgePolicy
 	recent    recentCommits
 }
@@ -30,7 +33,7 @@ type committer struct {
 func (c *committer) run(ctx context.Context) {
 	view, queue := c.service.config.Catalog, c.service.queue
 	defer queue.close()
-	c.pacer.maxDelay = cmp.Or(c.service.config.MaxCommitDelay, defaultMaxCommitDelay)
+	c.pacer.MaxDelay = cmp.Or(c.service.config.MaxCommitDelay, defaultMaxCommitDelay)
 	batcher := c.service.config.ReadBatcher
 	timer := time.NewTimer(0)
 	for ctx.Err() == nil {
@@ -47,10 +50,13 @@ func (c *committer) run(ctx context.Context) {
 			group.finish(c.commitBlock(ctx, group))
 			// While decisions are behind, admission is paced, which hides the delay from commits.
 			gate := c.service.config.Gate
-			if gate.GetScanDelay()+time.Since(group.createdAt) > c.pacer.maxDelay+slowCommitTime || view.GetState().IsBehind() {
+			if gate.GetScanDelay()+time.Since(group.createdAt) > c.pacer.MaxDelay+slowCommitTime || view.GetState().IsBehind() {
 				gate.ReportDelayedCommit()
 			}
-			delay, isBatched = c.pacer.updateDelay(group, queue.getDelay())
+			delay, isBatched = c.pacer.UpdateDelay(pacing.Group{
+				RequestCount: group.requestCount, SpanCount: group.spanCount,
+				CreatedAt: group.createdAt, UpdatedAt: group.updatedAt, HasSuccessor: group.hasSuccessor,
+			}, queue.getDelay())
 		}
 		var batchEnds <-chan struct{}
 		if isBatched {

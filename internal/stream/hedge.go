@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"flowdedup/internal/stream/epochlog"
+	"flowdedup/internal/stream/pacing"
 )
 
 const (
@@ -55,9 +56,9 @@ func (p *hedgePolicy) getDelay(blockSize int) time.Duration {
 // observeCommit takes the attempts of a committed block. streams are the writer's.
 func (p *hedgePolicy) observeCommit(attempts []*attempt, winner *attempt, streams []*outputStream) {
 	// The cap keeps one pause of this process from disabling the hedges that follow it.
-	updateAverage(&p.averageLatency, min(time.Since(winner.startTime), 2*p.getDelay(len(winner.block))))
-	updateAverage(&p.averageLocalTime, winner.localTime)
-	updateAverage(&p.averageSize, int64(len(winner.block)))
+	pacing.UpdateAverage(&p.averageLatency, min(time.Since(winner.startTime), 2*p.getDelay(len(winner.block))))
+	pacing.UpdateAverage(&p.averageLocalTime, winner.localTime)
+	pacing.UpdateAverage(&p.averageSize, int64(len(winner.block)))
 	if first := attempts[0]; first != winner {
 		first.stream.lastSlowResponse = slowResponse{time.Since(first.startTime), time.Now()}
 		p.preferred, p.preferredAt = winner.stream, time.Now()

@@ -60,9 +60,9 @@ func (c *Config) listFounderAddresses() []string {
 }
 
 // listFounderResponses returns those of responses that are from the first three seeds.
-func (n *Node) listFounderResponses(responses []*discoverResponse) []*discoverResponse {
+func (c *Config) listFounderResponses(responses []*discoverResponse) []*discoverResponse {
 	return slices.DeleteFunc(slices.Clone(responses), func(response *discoverResponse) bool {
-		return !slices.Contains(n.config.listFounderAddresses(), response.calledAddress)
+		return !slices.Contains(c.listFounderAddresses(), response.calledAddress)
 	})
 }
 

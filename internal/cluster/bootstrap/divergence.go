@@ -58,7 +58,7 @@ func (n *Node) newDivergenceError(cluster *Record) error {
 
 // hasRunAheadOf reports whether this node has written streams in the history of own that cluster lacks, because the
 // same metadata replicas were rolled back. They do not consult a member that their disks list as down (witness.go).
-func (n *Node) hasRunAheadOf(cluster, own *state.State) bool {
+func (c *Config) hasRunAheadOf(cluster, own *state.State) bool {
 	// A forced recovery needs the replicas of the survivors.
 	if CountRecoveries(cluster.Version) > CountRecoveries(own.Version) ||
 		!slices.Equal(cluster.MetadataGroup.Voters, own.MetadataGroup.Voters) {
@@ -69,7 +69,7 @@ func (n *Node) hasRunAheadOf(cluster, own *state.State) bool {
 		return false
 	}
 	for id, stream := range own.Streams {
-		if id > end.LastStreamID && stream.Writer.Node == n.config.Self.Process.Node {
+		if id > end.LastStreamID && stream.Writer.Node == c.Self.Process.Node {
 			return true
 		}
 	}

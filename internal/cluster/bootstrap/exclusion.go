@@ -200,7 +200,7 @@ func (n *Node) AcceptState(current *state.State) error {
 	}
 	n.historyMutex.Lock()
 	defer n.historyMutex.Unlock()
-	if n.history.registered != nil && n.hasRunAheadOf(current, n.history.registered) {
+	if n.history.registered != nil && n.config.hasRunAheadOf(current, n.history.registered) {
 		n.history.excluding = current
 		return ErrUnlistedDirectory
 	}

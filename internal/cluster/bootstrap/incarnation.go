@@ -51,7 +51,7 @@ func selectIncarnation(responses []*discoverResponse, id uint64) []*discoverResp
 // enough, because it may be the node that the operator has failed to restore.
 func (n *Node) checkSeedIncarnation(responses []*discoverResponse) error {
 	var others []string
-	for _, seed := range n.listFounderResponses(responses) {
+	for _, seed := range n.config.listFounderResponses(responses) {
 		if seed.Record != nil && n.GetIncarnationID() != 0 && seed.getIncarnationID() != n.GetIncarnationID() {
 			others = append(others, seed.calledAddress)
 		}

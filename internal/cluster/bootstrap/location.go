@@ -104,7 +104,7 @@ func (c *Config) storeLocation(current Location) {
 // current ones.
 func (n *Node) checkUnlistedDirectory(ctx context.Context, current *state.State) (mayJoin bool, err error) {
 	copied, copyErr := state.ApplyDeltas(&state.State{}, n.getStartCopy().Snapshot)
-	hasRunAhead := copyErr == nil && n.hasRunAheadOf(current, copied)
+	hasRunAhead := copyErr == nil && n.config.hasRunAheadOf(current, copied)
 	switch {
 	case !hasRunAhead && !n.startLocation.isAheadOf(current, n.config.Self.Process.Node):
 		return true, nil

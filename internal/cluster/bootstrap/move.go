@@ -110,7 +110,7 @@ func (n *Node) findMoveObstacle(ctx context.Context, evidence *moveEvidence) str
 	}
 	settled := slices.DeleteFunc(slices.Clone(evidence.peers), func(r *discoverResponse) bool { return r.HasMoved })
 	if len(settled) == 0 {
-		hasContact := len(n.listFounderResponses(evidence.responses)) == len(n.config.listFounderAddresses()) ||
+		hasContact := len(n.config.listFounderResponses(evidence.responses)) == len(n.config.listFounderAddresses()) ||
 			slices.ContainsFunc(evidence.peers, func(r *discoverResponse) bool {
 				return !r.IsWaiting || slices.Contains(n.startLocation.Peers, r.calledAddress)
 			})

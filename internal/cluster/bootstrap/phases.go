@@ -57,7 +57,7 @@ func (n *Node) loadDirectory() error {
 	if err := files.CheckSecondClusterStop(&record.Record); err != nil {
 		return err
 	}
-	err = n.checkRecord(&record.Record)
+	err = n.config.checkRecord(&record.Record)
 	if errors.Is(err, state.ErrRemoved) {
 		return &RemovalError{Cluster: Incarnation{stored.IncarnationID, record.BuildState()}, reason: err.Error()}
 	}
@@ -153,7 +153,7 @@ func (n *Node) searchRecord(ctx context.Context) error {
 
 // bindToCluster stores the first record of this process. The caller holds adoptionMutex.
 func (n *Node) bindToCluster(record *Record, incarnationID uint64) error {
-	if err := n.checkRecord(record); err != nil {
+	if err := n.config.checkRecord(record); err != nil {
 		return err
 	}
 	files := n.config.GetDirectory()
@@ -192,7 +192,7 @@ func (n *Node) refreshRecord(ctx context.Context) error {
 		record = newest
 		n.replaceRecord(record)
 	}
-	if err := n.checkRecord(record); err != nil {
+	if err := n.config.checkRecord(record); err != nil {
 		return err
 	}
 	if n.member.HasLeaderContact() {

@@ -116,15 +116,15 @@ func (n *Node) replaceRecord(record *Record) {
 }
 
 // checkRecord returns an error if this process may not be part of the cluster that record describes.
-func (n *Node) checkRecord(record *Record) error {
-	if slices.Contains(record.Configuration.Removed, n.config.Self.GetReplica()) {
+func (c *Config) checkRecord(record *Record) error {
+	if slices.Contains(record.Configuration.Removed, c.Self.GetReplica()) {
 		return state.ErrRemoved
 	}
 	if version := record.Configuration.FormatVersion; version > model.LatestFormatVersion {
 		return fmt.Errorf("the cluster has format version %d, but this build supports versions up to %d",
 			version, model.LatestFormatVersion)
 	}
-	return state.CheckSettingsMatch(n.config.Settings, record.Configuration.Settings)
+	return state.CheckSettingsMatch(c.Settings, record.Configuration.Settings)
 }
 
 // declareMetadataGroup starts the metadata group before this node has a state. The addresses of

@@ -1,4 +1,4 @@
-package stream
+package pacing
 
 import (
 	"testing"
@@ -9,22 +9,22 @@ import (
 )
 
 // commitAfter simulates a group whose last request comes spread after the previous commit.
-func commitAfter(pacer *commitPacer, spread time.Duration) (delay time.Duration, isBatched bool) {
+func commitAfter(pacer *Pacer, spread time.Duration) (delay time.Duration, isBatched bool) {
 	time.Sleep(spread)
-	group := &commitGroup{requestCount: 4, spanCount: 128, createdAt: time.Now(), updatedAt: time.Now()}
-	return pacer.updateDelay(group, 0)
+	group := Group{RequestCount: 4, SpanCount: 128, CreatedAt: time.Now(), UpdatedAt: time.Now()}
+	return pacer.UpdateDelay(group, 0)
 }
 
 func TestReadsAreBatchedOnlyWhileClientsDoNotWaitForAcknowledgements(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const turnaround = 200 * time.Microsecond
-		pacer := commitPacer{maxDelay: 40 * time.Millisecond}
+		pacer := Pacer{MaxDelay: 40 * time.Millisecond}
 		for range 20 {
-			commitAfter(&pacer, pacer.maxDelay)
+			commitAfter(&pacer, pacer.MaxDelay)
 		}
-		delay, isBatched := commitAfter(&pacer, pacer.maxDelay)
+		delay, isBatched := commitAfter(&pacer, pacer.MaxDelay)
 		require.True(t, isBatched)
-		require.Equal(t, pacer.maxDelay, delay)
+		require.Equal(t, pacer.MaxDelay, delay)
 
 		for range 50 {
 			delay, isBatched = commitAfter(&pacer, turnaround)
