@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: all_loads.sh BINARY BENCH AGENT_FLAG CAPTURE GROUP... Runs each GROUP's four verified loads side by side on 32
+# Usage: all_loads.sh BINARY BENCH AGENT_FLAG CAPTURE GROUP... Runs each GROUP's verified loads side by side on 32
 # cores, with a fresh seed. The nodes of a load share four cores, and its generator has four others. AGENT_FLAG is
 # --agents, or --compression=zstd for a release without agents.
 # It prints, for each load: violations, p99 in ms, peak RSS in MB, and thousands of spans per CPU-second.
@@ -12,7 +12,7 @@ start_load() {
   shift 2
   port=$((port + 20))
   names+=("$name")
-  TMPDIR=/dev/shm timeout 200 taskset -c "$((first + 4))-$((first + 7))" "$bench" --binary "$binary" --cluster-tls \
+  TMPDIR=/dev/shm timeout -s KILL 110 taskset -c "$((first + 4))-$((first + 7))" "$bench" --binary "$binary" --cluster-tls \
     --node-cpus "$first-$((first + 3))" --window 5s --bucket 20s --lookback 4s --no-align --max-p99 60s \
     --encoder collector --warmup 16s --duration 20s --base-port "$port" "$@" >"$logs/$name" 2>&1 &
 }
@@ -36,7 +36,6 @@ for group; do
   fleet)
     start_load fleet-agents 0 "${fleet[@]}" --services 20000 --pair-links=-1 --batch-links=-1 "$agent_flag"
     start_load fleet-zstd 1 "${fleet[@]}" --services 20000 --pair-links=-1 --batch-links=-1 --compression zstd
-    start_load fleet-links 2 "${fleet[@]}" --services 20000 "$agent_flag"
     start_load long-values 3 "${fleet[@]}" --flows 2000 --pair-links=-1 --batch-links=-1 --compression gzip
     ;;
   protocols)
