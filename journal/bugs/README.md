@@ -236,6 +236,7 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [period-missed-during-a-read.md](period-missed-during-a-read.md) | A 404 omitted the period that the archive had just missed |
 | [long-names-of-counters.md](long-names-of-counters.md) | Long names took the traffic counters to five times their limit |
 | [attempts-of-an-unknown-outcome.md](attempts-of-an-unknown-outcome.md) | The verifier counted an agent's timeout as one attempt |
+| [slow-link-leader.md](slow-link-leader.md) | Open: a shard stays on a leader that is slow only at links |
 | [http-framing.md](http-framing.md) | Ambiguous framing on the OTLP/HTTP port |
 | [kept-groups-delay-flows.md](kept-groups-delay-flows.md) | Kept groups delayed the groups of flows |
 | [followers-in-one-zone.md](followers-in-one-zone.md) | A writer had both followers in one zone |

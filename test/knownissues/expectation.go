@@ -25,7 +25,7 @@ func (r row) checkOutcome(actual outcome) error {
 		return fmt.Errorf("%s %s, which is no evidence for or against the bug", r.name, actual)
 	case r.expectation == expectFails && actual == outcomePassed:
 		return fmt.Errorf("%s passed, but is expected to fail: if the bug is fixed, remove its row from "+
-			"test/knownissues/tests.txt or mark it as fixed, and remove its entry from the README's known issues", r.name)
+			"test/knownissues/tests.txt or mark it as fixed, and remove its entry from docs/known-issues.md", r.name)
 	case r.expectation == expectFixed && actual == outcomeBugShown:
 		return fmt.Errorf("%s %s, which is marked as fixed", r.name, actual)
 	}

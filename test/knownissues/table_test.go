@@ -87,11 +87,12 @@ func TestKnownIssuesPageListsEveryOpenBug(t *testing.T) {
 			open = append(open, strings.ToLower(row.group)+": "+row.name)
 		}
 	}
-	_, body, _ := strings.Cut(readFile(t, repositoryRoot+"/docs/known-issues.md"), "|---|---|---|\n")
-	for _, cells := range regexp.MustCompile(`(?m)^\|(.*?)\|(.*)\|(.*)\|$`).FindAllStringSubmatch(body, -1) {
+	_, body, _ := strings.Cut(readFile(t, repositoryRoot+"/docs/known-issues.md"), "|---|---|---|---|\n")
+	for _, cells := range regexp.MustCompile(`(?m)^\|(.*?)\|(.*)\|(.*)\|(.*)\|$`).FindAllStringSubmatch(body, -1) {
 		group := strings.ToLower(strings.TrimSpace(cells[1]))
 		assert.NotEmpty(t, strings.TrimSpace(cells[2]), "group %q has no description", group)
-		for name := range strings.SplitSeq(cells[3], ",") {
+		assert.NotEmpty(t, strings.TrimSpace(cells[3]), "group %q has no remedy", group)
+		for name := range strings.SplitSeq(cells[4], ",") {
 			described = append(described, group+": "+strings.Trim(name, "` "))
 		}
 	}

@@ -1,12 +1,14 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/state/statetest"
+	"flowdedup/test/knownissues"
 )
 
 func TestSlowNodeGetsFewerPartitionsAndRegainsThem(t *testing.T) {
@@ -41,6 +43,27 @@ func TestSharesStayEqualIfHalfOfTheNodesLag(t *testing.T) {
 	loop.delayProgress(30*time.Second, "node1", "node2")
 	loop.requireAllLive(100)
 	require.Equal(t, expected, loop.state.Partitions)
+}
+
+func TestShardsLeaveALeaderThatIsSlowOnlyAtLinks(t *testing.T) {
+	t.Parallel()
+	loop := startControlLoop(t, statetest.NewState(t, 8))
+	loop.runSteps(60)
+	slowNode, faultStart := loop.state.Shards[0].Leader, loop.state.Cursor
+	// Cursor advances at half speed, and CompleteCursor stays current.
+	loop.editHeartbeats(func(request *Heartbeat) {
+		for index, progress := range request.Status.Shards {
+			request.Status.Shards[index].Cursor = faultStart.Add(progress.Cursor.Sub(faultStart) / 2)
+		}
+	}, slowNode)
+	loop.requireAllLive(300)
+	require.False(t, loop.state.IsBehind())
+	var failure error
+	if leaderCount := CountLoads(loop.state)[slowNode].leaderCount; leaderCount > 0 {
+		failure = fmt.Errorf("%s leads %d shards with Cursor %s behind CompleteCursor, expected 0 shards",
+			slowNode, leaderCount, loop.state.CompleteCursor.Sub(loop.state.Cursor))
+	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 // runSlowAssembly lets node1 report one interval at the end of each of stepCounts, which are numbers of control steps.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"flowdedup/internal/testkit/loadgen"
+	"flowdedup/test/knownissues"
 )
 
 func newAcknowledgedDelivery(spans loadgen.SpanSet, arrivalMs int64) delivery {
@@ -38,6 +40,26 @@ func TestPromptRetryIsAmbiguousOnlyAtABucketBoundary(t *testing.T) {
 		require.Equal(t, Range{1, 1}, result.windowCount)
 		require.Equal(t, Range{0, 1}, result.lateSpans)
 	}
+}
+
+func TestWindowCountIsPolynomialInTheUnknownAttempts(t *testing.T) {
+	const attemptCount, maxWindowCount = 12, 12 * 12 * 12
+	settings := timing{window: 10, lookback: 20, bucket: 1000}
+	// Each span has an acknowledged retry. Only a save delay above window + lookback lets its first attempt open a window.
+	countWindows := func(maxSaveDelayMs int64) int {
+		var deliveries []delivery
+		for index := range attemptCount {
+			deliveries = append(deliveries,
+				delivery{spans: 1 << index, arrival: Range{100, 100 + maxSaveDelayMs}}, newAcknowledgedDelivery(1<<index, 101))
+		}
+		return len(settings.computeOutcome(deliveries, nil).windows)
+	}
+	require.LessOrEqual(t, countWindows(5), attemptCount)
+	var failure error
+	if count := countWindows(100); count > maxWindowCount {
+		failure = fmt.Errorf("%d unknown attempts give %d windows, expected at most %d", attemptCount, count, maxWindowCount)
+	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 // The outcome of uncertain deliveries must include the exact outcome of every way in which they can have been saved.
