@@ -195,12 +195,13 @@ linters:
           deny: [{pkg: flowdedup/internal/testkit, desc: the server does not import test code}]
         # The generator and the verifier share no logic with the server, even in their tests.
         verification:
-          files: ["**/internal/testkit/{loadgen,verify}/**"]
+          files: ["**/internal/testkit/{loadgen,verify}/**", "**/test/knownissues/{expectation,table}.go"]
           list-mode: lax
           deny: *module
           allow:
             - flowdedup/internal/platform/credential$
             - flowdedup/internal/testkit/loadgen
+            - flowdedup/test/knownissues$
         black-box:
           files: ["**/internal/node/localcluster/*.go", "**/test/harness/*.go"]
           list-mode: lax
