@@ -7,13 +7,13 @@ import sys
 
 # A sample belongs to the first stage that any of its frames matches.
 STAGES: list[tuple[str, str]] = [
-    ("profiler", r"runtime/pprof"),
+    ("profiler", r"runtime/pprof\.profileWriter"),
     ("gc", r"runtime\.(gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge|gcStart|gcMark|gcWriteBarrier|wbBuf)"),
     ("stack", r"runtime\.(newstack|copystack)|callstack\.Grow"),
     ("alloc", r"runtime\.mallocgc"),
     ("scheduler", r"runtime\.(mcall|sysmon|schedule|wakep|mstart|exitsyscall|GOMAXPROCS|_System)"),
-    ("inflate", r"otlp\.Decompress"),
-    ("json", r"TranscodeJSON"),
+    ("inflate", r"otlp\.Decompress|otlp/inflate"),
+    ("json", r"TranscodeJSON|otlpjson.*transcoder"),
     ("limits", r"ingest/usage"),
     ("append", r"stream.*[aA]ppend(Queue|Request)|StartAppend"),
     ("summary", r"summary\.\(\*Batch\)"),
