@@ -112,6 +112,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [traffic-metrics.md](traffic-metrics.md) | Storing and serving traffic metrics |
 | [viewer-routes.md](viewer-routes.md) | Tempo's and Jaeger's routes on one search |
 | [whole-node.md](whole-node.md) | The whole node |
+| [remaining-costs.md](remaining-costs.md) | The costs that remain, by stage, and the added memory |
 | [archive-links.md](archive-links.md) | Links into the archive: a second worker that follows unresolved links |
 | [pipeline-cost.md](pipeline-cost.md) | The cost from the append to the decision |
 | [slow-holders.md](slow-holders.md) | Slow holders |
