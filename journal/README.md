@@ -131,6 +131,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [checks/keeping-and-search.md](checks/keeping-and-search.md) | Independent check of keep rules, pins, search and `changes` |
 | [checks/protocols.md](checks/protocols.md) | Independent check of the protocol code |
 | [checks/traffic-and-archive.md](checks/traffic-and-archive.md) | Traffic metrics and the archive |
+| [checks/soak-and-features.md](checks/soak-and-features.md) | A soak, the new features with real SDKs, and their specifications |
 | [checks/manual.md](checks/manual.md) | The manual, as a newcomer |
 
 [bugs/](bugs/README.md) has the notes on single bugs. [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -1,5 +1,43 @@
 # Which independent run checked each promise
 
+The first two tables cover format version 6. Each link names the record of a model that did not write the code. Those runs had at most eleven nodes on one busy machine, at low rates, and
+each record names its commits. The soak, the runs with SDKs and the history with the default settings are in [one record](checks/soak-and-features.md).
+
+## The five promises
+
+| Promise | Checked by | Nobody checked on real processes |
+|---|---|---|
+| P1: acknowledged spans survive, and overload only refuses | [Histories](checks/histories.md), [those of the new data path](checks/histories-of-the-new-data-path.md), [the agent](checks/agent.md), the soak | The fsync itself, which needs a power loss; sustained overload |
+| P2: a representative within 2 minutes | The same histories, for a node or a zone; the soak; the default settings | The deadline at the target's rate, which [the developers' run](target-run.md) did not reach |
+| P3: one representative, which never changes | The same, also under four faults at once and [through upgrades](checks/upgrades-and-restores.md) | |
+| P4: whole traces and groups | The same, with unusual spans, traces of 270,000 spans and groups of 2,500; SDKs | Groups at the default limits |
+| P5: late spans are counted and kept apart | The same; [reads of late spans](checks/traffic-and-archive.md) | Exact counts through agents under faults, which are ranges |
+
+## The sections of the specification
+
+| Section | Checked by | Nobody checked independently |
+|---|---|---|
+| The user and the load | Only the developers' [runs on real machines](../docs/scale.md), which missed the target | All of it |
+| Promises: old and empty disks, zones, `declare-lost`, 503 | [Histories](checks/histories.md), [restores](checks/upgrades-and-restores.md), the soak | Slow disks under the logs, relays, over eleven nodes |
+| Creating and restoring a cluster | [Restores](checks/upgrades-and-restores.md), [the manual](checks/manual.md) | Helm; with credentials beyond the manual's commands |
+| Settings | [Identity settings](checks/subsets.md), [their changes](checks/keeping-and-search.md), [the manual](checks/manual.md), the default settings | The notice of missing tag keys |
+| Time | [Histories](checks/histories.md), with faulty clocks | Clock faults on a network with latency |
+| Flow identity | [Subsets](checks/subsets.md), [unusual spans](checks/histories-of-the-new-data-path.md) | |
+| New flows and torn traces | [Subsets](checks/subsets.md), [large flows](checks/keeping-and-search.md), [upgrades](checks/upgrades-and-restores.md) | The shipped alert; an outage of the metadata |
+| Link groups | [Limits and windows](checks/histories.md); links into the archive by SDKs and the soak | Targets that are hours old; the ten minutes under load |
+| Ingest | [Protocols](checks/protocols.md), [limits and bad input](checks/agent.md), TLS and JSON by SDKs | The Java and .NET SDKs, Envoy |
+| The agent | [The agent](checks/agent.md), [protocols](checks/protocols.md), the spool by SDKs, partitions and memory by the soak | DNS, slow links, the unit, the DaemonSet, an upgrade with a spool |
+| Filters | [Random filters](checks/keeping-and-search.md); [Tempo's source](checks/soak-and-features.md#specifications-and-sources), from which the precedence of `&&` differs | |
+| Repeats on demand | [Recovery](checks/subsets.md), [rules, pins and search](checks/keeping-and-search.md), [a directory](checks/traffic-and-archive.md), S3 by SDKs, the soak | Every figure of speed and cost; a full store; Amazon S3; Grafana |
+| Traffic metrics | [Traffic](checks/traffic-and-archive.md), the soak, [`changes`](checks/keeping-and-search.md) | The expiry of idle series; the alerts |
+| Personal data | [Masking in the agent](checks/agent.md); masking in the nodes, and erasure, by SDKs | The audit log; `--mask-exempt-keys` on the nodes; erasure with a restore or `declare-lost` |
+| Commands | [The manual](checks/manual.md) | The default ports |
+| Read API | The reads of all histories; [pages and filters](checks/keeping-and-search.md) | The estimates of `/services` |
+
+The developers' tests and [simulation](simulation.md) cover much of the last columns.
+
+## Earlier releases
+
 A review of the second release numbered its 217 promises by area. The table gives for each number the first of these runs that checked it.
 
 | Run | Commits | Content | Result |
@@ -25,7 +63,7 @@ A review of the second release numbered its 217 promises by area. The table give
 | SEC |  |  |  | 8, 9 |  |  | 1 to 7, 10 to 16 |
 | TOOL |  |  | 3 |  |  | 1, 2 | 4 to 10 |
 
-## A check of 9f8dcd0
+### A check of 9f8dcd0
 
 A further independent test ran on 9f8dcd0, with the checker of the histories. It found no lost data and no wrong answer.
 
@@ -40,7 +78,7 @@ Other tests saturated the shared disk for two minutes. The four late buckets dat
 one fault is not confirmed on this commit. The last two rows are reruns, mostly on tmpfs: in that stall, nodes refused spans, and two restarts took over
 90 s. The checker also flagged eight `pending` explanations without a fingerprint, which no promise requires.
 
-## Checks of bd27b86
+### Checks of bd27b86
 
 Three further independent tests took most promises of the last column, many of them only in part. They found 19 bugs, and no node lost an acknowledged span
 under a single fault.
@@ -53,7 +91,7 @@ under a single fault.
 
 [Later checks](#checks-of-a89aa78) took the remaining 30 promises.
 
-## A check of d851cb9
+### A check of d851cb9
 
 A further independent test recorded 25 histories with 3.9 million spans, links and the export, four of them on a916a15. Its checker detected 46 of 46
 planted errors, and found no violation. The data was on tmpfs, and no run had disk errors, wrong clocks, overload or TLS.
@@ -65,7 +103,7 @@ planted errors, and found no violation. The data was on tmpfs, and no run had di
 | 1 | 15, in quick succession | Sealed within 92 s |
 | 8 | None, or 94 graceful restarts, joins, drains and removals | No mark, and every flow was announced. |
 
-## Checks of a89aa78
+### Checks of a89aa78
 
 Three further independent tests found 22 bugs.
 
@@ -77,7 +115,7 @@ Three further independent tests found 22 bugs.
 
 J26 and J27 did not reproduce. No independent run has used Grafana, the Java or .NET SDK, systemd or Kubernetes.
 
-## Checks of 7d3a50f and 00573ce
+### Checks of 7d3a50f and 00573ce
 
 A history on 29975e5 and 7d3a50f, with nine nodes, 790,000 spans and 77 faults, had no violation. Its checker detected 43 planted errors. With faults,
 74 to 90% of the records were marked. Three further independent tests of 00573ce found 16 bugs.
@@ -88,7 +126,7 @@ A history on 29975e5 and 7d3a50f, with nine nodes, 790,000 spans and 77 faults, 
 | Clients | 231,000 spans and 36 faults against a model of the reads and the export. The JavaScript and Python SDKs, and 48 views. | Seven finds |
 | Operator's tools | Ten runbook histories with zones and TLS on a real disk. Eight finished, with 269,000 spans. | Six finds |
 
-## Checks of b77783a and 75d82c3
+### Checks of b77783a and 75d82c3
 
 | Test | Runs | Result |
 |---|---|---|
@@ -97,7 +135,7 @@ A history on 29975e5 and 7d3a50f, with nine nodes, 790,000 spans and 77 faults, 
 | Operator's tools, b77783a | Ten histories of upgrades, restores, host names and full disks. The checker could not judge the four with expiry. | Seven finds |
 | Histories, 75d82c3 | 20 histories with 4.6 million spans. 47 of 47 planted errors. Without faults, and in graceful restarts and upgrades, nothing was marked. | One find. The runs with a short retention were inconclusive. |
 
-## The developers' runs
+### The developers' runs
 
 - **Soak, 00573ce.** Five nodes took 12 million spans in 100 minutes, through 164 faults, without a violation. Every bucket was sealed within 22 s.
   The two nodes without faults peaked at 136 and 130 MiB, above their budget of 128 MiB.

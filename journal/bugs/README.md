@@ -232,6 +232,7 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [labels-of-truncated-flows.md](labels-of-truncated-flows.md) | A truncated flow with a new label was a subset |
 | [missing-checksum-of-a-file.md](missing-checksum-of-a-file.md) | A flipped bit could remove a file's checksum together with a field |
 | [replicas-of-another-history.md](replicas-of-another-history.md) | Shards mixed the replicas of two histories |
+| [truncated-s3-object.md](truncated-s3-object.md) | A truncated S3 object stopped all links into the archive |
 | [archive-late-hint.md](archive-late-hint.md) | A wrong hint hid late spans |
 | [period-missed-during-a-read.md](period-missed-during-a-read.md) | A 404 omitted the period that the archive had just missed |
 | [long-names-of-counters.md](long-names-of-counters.md) | Long names took the traffic counters to five times their limit |
