@@ -13,6 +13,30 @@ The full pass of the masker takes about 600 ns a span, a third of a node's time.
 
 Only a request with a card number is masked and scanned again. With the setting off, the cost is two calls a request.
 
+### Cost
+
+`experiments/masking/compare.py` runs two clusters of three nodes side by side under the same load, and compares their CPU time for each span. Both had three cores of a busy machine,
+so the figures are provisional. The load had 2,000 flows and 10-minute buckets, so storing hardly dilutes the share.
+
+| Load | ns a span without masking | More with masking, three runs |
+|---|---|---|
+| `finchline`, 200,000 spans/s | 1,525 to 1,665 | 9.3%, 7.3%, 7.4% |
+| `target`, 100,000 spans/s | 3,482 to 3,557 | 7.4%, 6.2% (two runs) |
+| A capture, 100,000 spans/s | 2,459 to 2,490 | 8.3%, 7.0% (two runs) |
+| `finchline` through an agent, 150,000 spans/s | 1,255 to 1,330 | 7.2%, **10.4%**, 9.2% |
+| A capture through an agent, 100,000 spans/s | 1,605 to 1,718 | **11.8%**, 9.4%, **11.6%** |
+
+Direct clients meet the limit. Frames miss it by up to two points, because the check costs the same 100 to 200 ns and the node's other work is less. Their spans are masked already, unless the agent's options differ.
+
+The first run of `finchline` had 10.9%. These changes were then compared by the masker's share of three simultaneous profiles:
+
+| Change | Share | Result |
+|---|---|---|
+| None | 8.7%, 8.7%, 6.7% | |
+| Search only the fields with variable digits, instead of the rebuilt span, when the digit filter passes a span (4% of them) | 8.7% | Dropped. The copy of the fields is another cache miss. |
+| Load the results for all entries of a request in one loop, keep the digit filter in one cache line, and end it at the last digit | 5.5%, 6.9% | Chosen. The misses overlap. |
+| Both | 5.8%, 6.5%, 5.1% | Not distinguishable from the last row |
+
 ## Erasure
 
 ### Problem
@@ -64,3 +88,28 @@ with the value in three files (`internal/store/eraser/expiry_test.go`).
 
 `experiments/erasure/faults_test.go.txt` (copy it into `test/`) erases 24 customers on four nodes, beside a verified load with links, while nodes are killed, paused, wiped and rolled back.
 No answer and no file had a planted value afterwards, and the verifier found no violation. The machine was busy.
+
+`experiments/erasure/recovery_test.go.txt` has these cases on real processes. After each, the status became `complete`, and no answer and no file had a planted value.
+
+| Case | Also checked |
+|---|---|
+| The export's backend is down until the erasure is complete | It then gets all 60 traces, without the erased values. Reading that code found [a crash](bugs/export-during-erasure.md). |
+| A repeat is only in an S3 archive, and a later link stores it | The status names the archive. |
+| Six nodes are killed directly after `erase`, and the three metadata replicas are declared lost or rolled back | `mask` and a keep rule [remain too](bugs/undone-erasure.md). |
+| `restore` of a backup from during the erasure | It finishes by itself. |
+| `restore` of a backup from before it | That cluster has the values and no erasure, until the command is repeated. |
+
+A node that is down, an old disk and a repaired replica are in `TestErasedValuesLeaveEveryAnswerAndEveryFile`.
+
+### A week of buckets
+
+`experiments/erasure/week.py` erases 1,000 random traces beside a verified load of 20,000 spans/s. Three nodes and the generator had three cores of a busy machine, and tmpfs. Buckets and the window
+lasted 1 s, and the lookback 2 s. The second run followed the first on the same store.
+
+| Buckets | Records | Packs a node | Hidden after | Complete after | Packs replaced | CPU-seconds besides the load | A filter without a match | Latest sealing | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1,031 | 1.17 million | 1.0 GB | 0.4 s | 60 s | 1,201 | 66 | 27 s | 3.1 s | 0 |
+| 1,261 | 1.61 million | 1.4 GB | 0.5 s | 62 s | 1,149 | 79 | 26 s | 2.9 s | 0 |
+
+That is a week's number of buckets, but 3 to 4% of its 40 million records, which did not fit. If all of the time grew with the records, a week would take 26 to 34 minutes, plus the
+12 that the default `window` and `lookback` impose. That figure is calculated, and ignores the speed of real disks.
