@@ -71,8 +71,7 @@ overload)
   ;;
 kill | pause | slow | cut) run_fault 55 --fault "$mode" ;;
 readyz) run_rollout 55 ;;
-rolloutz) run_rollout 100 ;;
-status) run_rollout 140 ;;
+rolloutz | status) run_rollout 160 ;;
 *)
   echo "unknown mode $mode" >&2
   exit 2
