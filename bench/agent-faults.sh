@@ -7,7 +7,7 @@
 # A FAULT happens at 70% of CAPACITY, with four further agents as processes, each behind a default SDK at 1,000 spans/s:
 #   kill, pause, slow, cut     applies to one node. cut requires root and nft.
 #   readyz, rolloutz, status   restarts each node as soon as the previous one passes that probe, or `status --wait`.
-# A run shows nothing if the benchmark itself has stalled for over 0.1 s, which the result states.
+# The result states the longest stall of the benchmark itself. One of over 0.1 s also stops the nodes, and adds to any overload.
 set -uo pipefail
 binaries=$1 mode=$2 capacity=${3:-} base_port=14000
 if [[ $mode == cut && -z ${HAS_PRIVATE_NETWORK:-} ]]; then

@@ -65,6 +65,45 @@ that in the later runs. I suspect the host's page faults, and touched the memory
 Two restarts that also waited for `status --wait` ran on a busier machine, where 1,250,000 spans/s took 98% of the CPU time. They did not finish in 65 s, had exports of 12 and 17 s, and show nothing about 70%.
 An earlier version of the limiter could leave a restarted node without a limit.
 
+## Faults at 70%, again
+
+The slow exports of the last table had two causes, one of them in the benchmark. These runs had five cores of a busy 32-vCPU machine, and a raised scheduling priority.
+
+| Evidence | Cause | Change | Its own gain, in single unverified runs |
+|---|---|---|---|
+| Exports took 0.9 to 1.2 s without a fault, when the first windows closed. | A node had 0.2 cores but three processors. It saw idle ones, so [background work](scheduling.md) did not yield, and used up the CPU limit. | The benchmark sets `GOMAXPROCS=1`. | Restarts paced by `/readyz`: 3.5 s at 1,000,000 spans/s before, and 1.6 s at 1,100,000 after |
+| With restarts paced by `/rolloutz`, the decision lag grew by a second each second, to 47 s. | The probe passed after 1 to 7 s, before the node's replay had ended. No checkpoint advanced, so each restart replayed more. | The probe also waits for the node's partitions, which takes about 12 s. | The highest lag fell to 10 and 15 s, and the slowest export from 0.70 to 0.46 and 0.51 s. |
+
+The probe's wait ends after 30 s, because a down node can block assembly, and the rollout must then continue. The chart's `minReadySeconds` has the same purpose, but evictions and some versions of Kubernetes ignore it.
+
+A closed loop then gave 1,725,000 spans/s. All runs at 70% of that were verified, without a violation. The nodes used 59 to 74% of their CPU time before the fault, and all of it for 10 s or more in a takeover.
+
+| Fault | Slowest export of each run, s | Failed exports; spans that four default SDKs dropped |
+|---|---|---|
+| Killed | 0.72, 0.38 | None |
+| Paused | 0.46, 0.68 | None |
+| Slowed tenfold | 0.37, **1.51** | None |
+| Cut off, with nftables | **9.8**, 0.36, 0.36 | **359**; none in the first run |
+| Nine restarts, paced by `status --wait` | 0.50 | None |
+| Paced by `/rolloutz`. The first run ended after seven. | 0.46, 0.51 | None |
+| Paced by `/readyz`, in 10 to 15 s | **1.45, 13.7** | **1,989; 3,524** in the second run |
+
+- The failed partition had a slowest export of 0.38 s in its first 24 s. The benchmark's own process then stalled repeatedly for up to 0.56 s, which also keeps the nodes stopped. I did not find out why, and cannot exclude an overload as the cause.
+- In the second slowed run, exports took at most 0.36 s for 26 s. The p99 then rose steadily, although most nodes had CPU time left, and the slow node was still a member. I suspect writers that return to it as their follower, whose hedge delay grows with their own latency. That is not isolated.
+- Three unverified runs at 1,200,000 spans/s and one of `status --wait`, with only two cores for the generator and a load average of 60 to 90, collapsed too, with exports of 7 to 26 s. A pause had 1.7 s. Restarts paced by `/readyz` at 1,300,000 had 18 s, and a run beside a compilation on the same cores 4.3 s.
+- At three times the capacity, repeats added 1.8% to the requests. Five cores did not suffice to offer all of that load.
+
+| Option, not built | Reason |
+|---|---|
+| `/readyz` waits for the partitions | Load balancers and `up` use it, and a node that replays accepts spans. It is a [known issue](../docs/known-issues.md) instead. |
+| SIGTERM waits while another node takes over | It would pace any script, but delay every stop that is meant to be quick. |
+| Agents return to a node that has stalled once | One stall of 0.3 s costs a node most of its agents for 30 s, which is how they gather in the fast restarts. A node with a slow disk answers probes, so they would also keep returning to that. |
+
+## Two failed nodes
+
+A node counted as silent only while the other one responded. If the standby and then the primary went silent, requests waited 5 s for the probes' timeout, as in one simulation seed. Now the agent dials a third node when neither has responded for two thirds of
+a request's slow duration, at most once in 10 s, and a third attempt need not wait for one of the others to end. In virtual time every request then takes under 1 s.
+
 ## A cluster that refuses
 
 On 48 machines, 40,000 agents sent five to six times their load to a cluster that refused everything, and 30% of the nodes' CPU time went to their handshakes. Each request had its own

@@ -45,6 +45,8 @@ Saturated with captured spans, one run gave 362,000 spans per CPU-second with ma
 One processor does not change the saturated cost on one core. Of 36 MB of RSS, 27 MB are pages of the shared executable, whether or not it is
 stripped. A smaller RSS needs a binary without the server.
 
+A request of 12 MB took 0.02 to 0.04 s through an agent and three nodes with prose, and 0.43 to 0.57 s with nothing but card numbers, on a busy machine.
+
 ## What failed
 
 - `gen --verify` through agents failed in six of eight runs. The generator's `entity.id` has 18 random hex digits, and some end in 13 or more digits that pass

@@ -18,6 +18,7 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -84,9 +85,13 @@ func TestPodsAreReadyWhileOneIsDownOrAllRefuse(t *testing.T) {
 	requireFlowNames(t, cluster, start, sendNamedFlow(cluster.Nodes[0], 2), "flow 1", "flow 2")
 }
 
-// getRolloutStatus returns the status code of /rolloutz on the node at index.
 func getRolloutStatus(t *testing.T, c *simcluster.Cluster, index int) int {
-	url := fmt.Sprintf("http://%s/rolloutz", net.JoinHostPort(c.Machines[index].String(), "4380"))
+	return getProbeStatus(t, c, index, "/rolloutz")
+}
+
+// getProbeStatus returns the status code of path on the node at index.
+func getProbeStatus(t *testing.T, c *simcluster.Cluster, index int, path string) int {
+	url := "http://" + net.JoinHostPort(c.Machines[index].String(), "4380") + path
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
 	response, err := c.Client.HTTPClient.Do(request)
@@ -95,20 +100,35 @@ func getRolloutStatus(t *testing.T, c *simcluster.Cluster, index int) int {
 	return response.StatusCode
 }
 
-func TestRolloutProbeWaitsForThePartitionsOfARestartedNode(t *testing.T) {
-	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
-		for index := range 3 {
-			c.StopNode(index)
-			c.RestartNode(index)
-			restartedAt := time.Now()
-			for time.Sleep(100 * time.Millisecond); getRolloutStatus(t, c, index) != http.StatusOK; {
-				require.Less(t, time.Since(restartedAt), 20*time.Second)
-				time.Sleep(20 * time.Millisecond)
-			}
-			for _, node := range getSimulatedStatus(t, c, index).Nodes {
-				require.InDelta(t, 256/3, node.PartitionCount, 1)
+// checkPartitionsAfterRestarts restarts each node once the previous one passes the probe at path. It returns an error
+// if partitions are then still moving. Those count for both nodes.
+func checkPartitionsAfterRestarts(t *testing.T, c *simcluster.Cluster, path string) error {
+	for index := range 3 {
+		c.StopNode(index)
+		c.RestartNode(index)
+		restartedAt := time.Now()
+		for time.Sleep(100 * time.Millisecond); getProbeStatus(t, c, index, path) != http.StatusOK; {
+			require.Less(t, time.Since(restartedAt), 20*time.Second)
+			time.Sleep(20 * time.Millisecond)
+		}
+		for _, node := range getSimulatedStatus(t, c, index).Nodes {
+			if node.PartitionCount != 256/3 && node.PartitionCount != 256/3+1 {
+				return fmt.Errorf("%s passes while node %s has %d partitions", path, node.ID, node.PartitionCount)
 			}
 		}
+	}
+	return nil
+}
+
+func TestRolloutProbeWaitsForThePartitionsOfARestartedNode(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		require.NoError(t, checkPartitionsAfterRestarts(t, c, "/rolloutz"))
+	})
+}
+
+func TestRestartsPacedByReadinessDoNotOverlap(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		knownissues.ExpectFailure(t, checkPartitionsAfterRestarts(t, c, "/readyz"))
 	})
 }
 
