@@ -82,14 +82,14 @@ A closed loop then gave 1,725,000 spans/s. All runs at 70% of that were verified
 |---|---|---|
 | Killed | 0.72, 0.38 | None |
 | Paused | 0.46, 0.68 | None |
-| Slowed tenfold | 0.37, **1.51** | None |
+| Slowed tenfold | 0.37, **1.51, 2.13, 6.39** | None |
 | Cut off, with nftables | **9.8**, 0.36, 0.36 | **359**; none in the first run |
 | Nine restarts, paced by `status --wait` | 0.50 | None |
 | Paced by `/rolloutz`. The first run ended after seven. | 0.46, 0.51 | None |
 | Paced by `/readyz`, in 10 to 15 s | **1.45, 13.7** | **1,989; 3,524** in the second run |
 
 - The failed partition had a slowest export of 0.38 s in its first 24 s. The benchmark's own process then stalled repeatedly for up to 0.56 s, which also keeps the nodes stopped. I did not find out why, and cannot exclude an overload as the cause.
-- In the second slowed run, exports took at most 0.36 s for 26 s. The p99 then rose steadily, although most nodes had CPU time left, and the slow node was still a member. I suspect writers that return to it as their follower, whose hedge delay grows with their own latency. That is not isolated.
+- **A slowed node is still open.** Its agents leave it at once, but it stays a member, and the decision lag grows to 25 or 30 s. From 20 to 27 s after the fault, latency then rises steadily on all nodes, although they have CPU time left. In the last two runs the throughput fell to 70 or 80% of the load, which fits [pacing](../docs/overload.md#pacing). The node's work should move before pacing begins. I first suspected the hedge delay of its writers. Only `bench/agent-faults.sh slow` shows this.
 - Three unverified runs at 1,200,000 spans/s and one of `status --wait`, with only two cores for the generator and a load average of 60 to 90, collapsed too, with exports of 7 to 26 s. A pause had 1.7 s. Restarts paced by `/readyz` at 1,300,000 had 18 s, and a run beside a compilation on the same cores 4.3 s.
 - At three times the capacity, repeats added 1.8% to the requests. Five cores did not suffice to offer all of that load.
 
