@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/test/knownissues"
 )
@@ -62,6 +63,33 @@ func TestShardsLeaveALeaderThatIsSlowOnlyAtLinks(t *testing.T) {
 	if leaderCount := CountLoads(loop.state)[slowNode].leaderCount; leaderCount > 0 {
 		failure = fmt.Errorf("%s leads %d shards with Cursor %s behind CompleteCursor, expected 0 shards",
 			slowNode, leaderCount, loop.state.CompleteCursor.Sub(loop.state.Cursor))
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
+func TestPartitionsLeaveANodeAtATenthOfItsSpeedBeforePacingBegins(t *testing.T) {
+	t.Parallel()
+	const slowNode = "node1"
+	loop := startControlLoop(t, statetest.NewState(t, 9))
+	loop.runSteps(60)
+	faultStart := statetest.BuildCurrentStatus(loop.state, slowNode).Partitions[0].Reported
+	loop.editHeartbeats(func(request *Heartbeat) {
+		for index, progress := range request.Status.Partitions {
+			request.Status.Partitions[index].Reported = faultStart.Add(progress.Reported.Sub(faultStart) / 10)
+		}
+	}, slowNode)
+	var maxLag time.Duration
+	for step := 0; CountLoads(loop.state)[slowNode].PartitionCount > 0; step++ {
+		require.Less(t, step, 300, "%s keeps its partitions", slowNode)
+		loop.requireAllLive(1)
+		for _, progress := range loop.controller.nodes[slowNode].status.Partitions {
+			maxLag = max(maxLag, loop.state.GetLag(progress.Reported)-state.GetNormalLag(loop.state))
+		}
+	}
+	var failure error
+	if maxLag > loop.state.GetTargetLag() {
+		failure = fmt.Errorf("%s had partitions with an excess lag of %s, expected at most %s",
+			slowNode, maxLag, loop.state.GetTargetLag())
 	}
 	knownissues.ExpectFailure(t, failure)
 }
