@@ -10,13 +10,13 @@ a node or an agent was killed, stopped, paused or cut off, a node was emptied, o
 
 | | Result |
 |---|---|
-| Duration | 58 minutes, of which 45 had load. The others were the verifier's waits between four runs. |
-| Spans; faults | 8.1 million; 100 |
+| Duration | 71 minutes, of which 56 had load. The others were the verifier's waits after five runs. The last had no links into the archive. |
+| Spans; faults | 10.1 million; 123 |
 | Violations | None. Every bucket was sealed within 23 s. |
-| Peak RSS of a node | 156 MiB |
+| Peak RSS of a node | 158 MiB. The peak of each 10 minutes was 131 MiB at first, and then 142 to 156. |
 | Peak RSS of an agent | 45 MiB, of a documented heap limit of 160 MiB |
 
-Every process was restarted now and then, so this says little about a slow leak.
+No node ran for more than about 40 minutes, so this says little about a slow leak.
 
 ## Real SDKs
 
@@ -51,6 +51,7 @@ It requires one verdict for each flow, but does not check whether that is `new` 
 | No fault | 7981ad8a, 58,000 | No violation and no mark |
 | A rolling upgrade from 43a59d3, on five nodes | 2392579f, 283,000, 14 | No violation. Sealed within 42 s. The checker was changed to exempt the marked records of format version 5 from a verdict, as docs/operations.md does. |
 | The default `window`, `bucket` and `lookback`, on six nodes | 7981ad8a, 414,000, 26 | No violation. Sealed within 33 s. |
+| Three faults at once on seven nodes, with old and empty disks | eff71636, 150,000, 28 | No violation. Sealed within 51 s. |
 
 ## Specifications and sources
 
