@@ -288,3 +288,14 @@ Huge pages saved about a tenth, in six pairs of runs on a busy machine.
 | 61000252, 61000714 | The same, for large groups under small limits. | The check's. It waited 2 minutes, as for sealing, but the promise is 10. The seeds end after 256 and 237 s. |
 
 All five pass on replay with these changes.
+
+Seed 61005048 then failed: a node exited as a member of another cluster. Its `location` had format version 3, whose checksum is optional, and four flipped bits.
+With version 4 in that file, the seed passes with the same flips.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| `3524faba` | 1,146 | The five above |
+| `3844defb`, with their changes | 1,373 | |
+| `c7935b38` | 714 | |
+| `8b46235b` | 978 | |
+| `eff71636`, while the run continued | 1,730 | 61005048 |
