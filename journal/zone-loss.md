@@ -129,3 +129,7 @@ The simulation's schedule `faulty-holders` reproduces that with ten nodes.
 |---|---|
 | Ask holders that are down, once no live node may have more | Chosen. It covers nodes that are marked down for late heartbeats too. Their empty answers prove no loss, because their disks may have failed. |
 | Refuse to evict the last live holder | Not built. Standbys are spread over all nodes, so any two machines share a checkpoint, and the second faulty one would keep its clients and its work. It would not help a node that is marked down. |
+
+### At half the density
+
+**Question.** Checkpoints are now fetched from evicted holders. With 24 nodes on each of 42 machines, does the cluster survive until the fault, and then lose the zone in time?
