@@ -74,7 +74,7 @@ type Service struct {
 	// lifetime ends when the event loop has stopped.
 	lifetime context.Context
 	stop     context.CancelFunc
-	workers  sync.WaitGroup
+	workers  workqueue.Workers
 
 	mutex sync.Mutex
 	// groups is append-only.
@@ -141,7 +141,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.stop()
 	closed := make(chan error, 1)
 	go func() {
-		s.workers.Wait()
+		s.workers.Close()
 		closed <- s.store.Close()
 	}()
 	for {

@@ -11,7 +11,7 @@ import (
 // Queue passes items, in order and in batches, to a goroutine that exists only while the queue
 // is not empty. Producers bound its size.
 type Queue[Item any] struct {
-	workers *sync.WaitGroup
+	workers *Workers
 	process func([]Item)
 
 	mutex sync.Mutex
@@ -21,7 +21,7 @@ type Queue[Item any] struct {
 }
 
 // New returns a queue whose goroutine belongs to workers.
-func New[Item any](workers *sync.WaitGroup, process func([]Item)) *Queue[Item] {
+func New[Item any](workers *Workers, process func([]Item)) *Queue[Item] {
 	return &Queue[Item]{workers: workers, process: process}
 }
 

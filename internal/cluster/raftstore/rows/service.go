@@ -24,7 +24,7 @@ type Config struct {
 	// QueueWrite passes write to the store's log writer, and calls onDurable once its batch is synced. It does not block.
 	QueueWrite func(write func(*raftstore.Batch), onDurable func())
 	// Workers gets the service's goroutines.
-	Workers   *sync.WaitGroup
+	Workers   *workqueue.Workers
 	Node      model.NodeID
 	Transport *transport.Transport
 	Gate      *priority.Gate
