@@ -99,7 +99,7 @@ func (d Directory) ReadLocation(record *StoredRecord, node model.NodeID) (stored
 	}, true, nil
 }
 
-// WriteLocation replaces the stored location.
+// WriteLocation replaces the stored location. Version 4 is the oldest that reads the file, and requires its checksum.
 func (d Directory) WriteLocation(stored Location) error {
-	return d.WriteValue(LocationFileName, model.OldestFormatVersion, stored)
+	return d.WriteValue(LocationFileName, model.FormatVersion4, stored)
 }

@@ -1,0 +1,22 @@
+package bootstrap
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/host"
+)
+
+func TestLocationWithADamagedChecksumKeyIsRefused(t *testing.T) {
+	directory := Directory{Disk: vfs.NewMem(), Path: "/"}
+	require.NoError(t, directory.WriteLocation(Location{IncarnationID: 1}))
+	data, err := host.ReadFile(directory.Disk, directory.getPath(LocationFileName))
+	require.NoError(t, err)
+	data[bytes.Index(data, []byte("Checksum"))]++
+	require.NoError(t, host.WriteFile(directory.Disk, directory.getPath(LocationFileName), data))
+	_, err = ReadStoredValue[Location](directory, LocationFileName)
+	require.ErrorIs(t, err, ErrDamagedFile)
+}
