@@ -109,7 +109,7 @@ func (w *Writer) PutArchiveLookupCount(bucket model.Time, linkCount int) {
 
 // ListUnresolvedTargets returns the first members of record with indexes in [from, to), and for each the targets of its
 // links that the group lacks. It reads about linkLimit links. header is that of record.
-func (s *Snapshot) ListUnresolvedTargets(
+func (s *traceSnapshot) ListUnresolvedTargets(
 	record RecordKey, header *Header, from, to, linkLimit int,
 ) (members []model.TraceKey, targets [][]model.TraceID) {
 	traces := s.readMembers(memberRange{Record: record, From: from, To: to}, header)

@@ -68,7 +68,7 @@ func (r *packRead) addEntries(location Location, encoded *decoder) (id model.Tra
 }
 
 // expandTrace returns the spans of a compact trace, or nil after an error. It overwrites buffer.
-func (s *Snapshot) expandTrace(expander *otlp.Expander, buffer []byte, trace *storedData) []byte {
+func (s *packSnapshot) expandTrace(expander *otlp.Expander, buffer []byte, trace *storedData) []byte {
 	s.recordError(s.reader.BeginStep())
 	if s.err != nil {
 		return nil

@@ -222,7 +222,7 @@ func (c *comparer) compareFlow(fingerprint model.Fingerprint) {
 func (c *comparer) addRoots() {
 	totals := map[uint64]RangeCounts{}
 	c.visitEncodedShapes(c.shapeLocations, func(index int, encoded []byte) {
-		root, err := c.cache.shapes.HashRootOperation(encoded)
+		root, err := c.shapes.HashRootOperation(encoded)
 		c.recordError(err)
 		flow, total := &c.flows[index], totals[root]
 		total.AddCounts(flow.traces)

@@ -17,7 +17,7 @@ const containerPageSize = 1024
 
 // visitShapes calls visit with the shape of each of headers that is not nil, until it returns false. It has about
 // maxPageSize bytes of them in memory.
-func (s *Snapshot) visitShapes(headers []*Header, visit func(index int, flow *shape.Shape) bool) {
+func (s *packSnapshot) visitShapes(headers []*Header, visit func(index int, flow *shape.Shape) bool) {
 	var shapes shape.Decoder
 	for from := 0; from < len(headers) && s.err == nil; {
 		var indexes []int
@@ -39,16 +39,16 @@ func (s *Snapshot) visitShapes(headers []*Header, visit func(index int, flow *sh
 }
 
 // visitRepresentative passes the parts of header's representative to visit.
-func (s *Snapshot) visitRepresentative(header *Header, visit func(part []byte) error) {
+func (s *packSnapshot) visitRepresentative(header *Header, visit func(part []byte) error) {
 	s.recordError(s.openTrace(header.location).VisitParts(maxInlineTraceSize, visit))
 }
 
 // openTrace returns a trace that reads location in parts.
-func (s *Snapshot) openTrace(location Location) stored.Trace {
+func (s *packSnapshot) openTrace(location Location) stored.Trace {
 	return s.erasures.FilterTrace(location.start, s.openUnerasedTrace(location))
 }
 
-func (s *Snapshot) openUnerasedTrace(location Location) stored.Trace {
+func (s *packSnapshot) openUnerasedTrace(location Location) stored.Trace {
 	return stored.Trace{ReadAt: func(offset int) ([]byte, int, error) {
 		data, totalSize := s.readPart(location, offset)
 		return data, totalSize, s.err
@@ -98,7 +98,7 @@ func (s *Snapshot) readContainers(from key, state *state.State) (containers []su
 	next = readPage(s, rows, s.scanTable, func(rowKey, value *decoder) (_ struct{}, size int) {
 		s.recordError(flow.readEntry(value.data))
 		_, end := flow.Runs.MeasureOverlap(model.TimeRange{To: allBuckets})
-		record := RecordKey{Bucket: end.Add(-s.machine.settings.Bucket), Fingerprint: rowKey.readID()}
+		record := RecordKey{Bucket: end.Add(-s.settings.Bucket), Fingerprint: rowKey.readID()}
 		lifetime := model.TimeRange{From: flow.FirstSeen, To: end}
 		if flow.FirstSeen >= exactFrom {
 			record.Bucket = flow.FirstSeen
@@ -133,7 +133,7 @@ func (s *Snapshot) readFirstContainers(keys []RecordKey) (containers []subset.Co
 	headers := s.GetHeaders(keys)
 	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
 		record, header := keys[index], headers[index]
-		lifetime := model.TimeRange{From: header.FirstSeen, To: record.Bucket.Add(s.machine.settings.Bucket)}
+		lifetime := model.TimeRange{From: header.FirstSeen, To: record.Bucket.Add(s.settings.Bucket)}
 		if header.FirstSeen == record.Bucket {
 			lifetime.From = header.Representative.Start
 		}
@@ -145,7 +145,7 @@ func (s *Snapshot) readFirstContainers(keys []RecordKey) (containers []subset.Co
 }
 
 // getLifetimes returns the times from the first bucket to the end of the last for each of fingerprints, or zero.
-func (s *Snapshot) getLifetimes(fingerprints []model.Fingerprint) []model.TimeRange {
+func (s *tableSnapshot) getLifetimes(fingerprints []model.Fingerprint) []model.TimeRange {
 	flows := make([]Flow, len(fingerprints))
 	for index, fingerprint := range fingerprints {
 		flows[index] = Flow{Fingerprint: fingerprint, FirstSeen: allBuckets}

@@ -38,7 +38,7 @@ type countsCache struct {
 // new as s. It fails with errStaleSnapshot if a fold has moved counts to rows that s does not have.
 func (s *Snapshot) overlayCounts(records ...*Record) {
 	cache := &s.machine.counts
-	foldedBefore := s.machine.settings.GetBucket(s.State.Progress.Reported).From
+	foldedBefore := s.settings.GetBucket(s.State.Progress.Reported).From
 	cache.mutex.RLock()
 	defer cache.mutex.RUnlock()
 	for _, record := range records {

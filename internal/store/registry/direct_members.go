@@ -9,7 +9,7 @@ import (
 
 // SelectDirectMembers reports, for each of members, whether it links to the ID of its group's representative, or that
 // representative to the member's ID. representatives has those IDs. newTraces has the traces that no group has yet.
-func (s *Snapshot) SelectDirectMembers(
+func (s *traceSnapshot) SelectDirectMembers(
 	members []Member, representatives []model.TraceID, newTraces StoredTraces,
 ) []bool {
 	isDirect := make([]bool, len(members))

@@ -24,7 +24,7 @@ func (c *Client) HasErasedWindow(ctx context.Context, id model.TraceID) (bool, e
 	return isErased.Load(), err
 }
 
-func (s *Snapshot) hasErasedWindow(id model.TraceID) bool {
+func (s *traceSnapshot) hasErasedWindow(id model.TraceID) bool {
 	locations := s.resolveLocations(s.LookupTraces([]model.TraceID{id})[0].ListLocations())
 	return slices.ContainsFunc(locations, func(location Location) bool {
 		if location.isErased {
@@ -37,7 +37,7 @@ func (s *Snapshot) hasErasedWindow(id model.TraceID) bool {
 }
 
 // HasErasedContent reports whether erasures select the trace at location, and it has something for them to remove.
-func (s *Snapshot) HasErasedContent(location Location, erasures *erasure.Set) (hasContent bool) {
+func (s *packSnapshot) HasErasedContent(location Location, erasures *erasure.Set) (hasContent bool) {
 	trace := s.openUnerasedTrace(location)
 	isErased, err := erasures.SelectsTrace(location.start, trace)
 	if isErased {
@@ -51,7 +51,7 @@ func (s *Snapshot) HasErasedContent(location Location, erasures *erasure.Set) (h
 }
 
 // eraseContent replaces content, the whole of a trace that opened at start, if erasures select it.
-func (s *Snapshot) eraseContent(
+func (s *packSnapshot) eraseContent(
 	expander *otlp.Expander, erasures *erasure.Set, start model.Time, content *storedData,
 ) (isErased bool) {
 	if start == 0 || !erasures.MaySelect(start) {

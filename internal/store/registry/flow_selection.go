@@ -62,7 +62,7 @@ type flowSelector struct {
 // listSelectedFlows returns a page with one item, which is not in order of fingerprint.
 func (s *Snapshot) listSelectedFlows(rows scan) page[flowPage] {
 	selector := &flowSelector{Snapshot: s, flowSelection: rows.Selected, names: map[uint64]bool{}}
-	s.cache.omitsShapes = true
+	s.tableCache.omitsShapes = true
 	var flow Flow
 	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (_ struct{}, size int) {
 		flow.Fingerprint = model.Fingerprint(fingerprint.data)
@@ -86,8 +86,8 @@ func (s *Snapshot) listSelectedFlows(rows scan) page[flowPage] {
 
 // locateFlow returns the presence of flow in Buckets, or else in Baseline, unless the ranges omit it.
 func (s *flowSelector) locateFlow(flow *Flow) (_ FlowPresence, isSelected bool) {
-	current := flow.GetPresence(s.Buckets, s.machine.settings.Bucket)
-	baseline := flow.GetPresence(s.Baseline, s.machine.settings.Bucket)
+	current := flow.GetPresence(s.Buckets, s.settings.Bucket)
+	baseline := flow.GetPresence(s.Baseline, s.settings.Bucket)
 	if current.BucketCount == 0 {
 		return baseline, baseline.BucketCount > 0
 	}
@@ -111,8 +111,8 @@ func (s *flowSelector) offerPending(index int, encoded []byte) {
 	if len(s.result.Entries) < maxPageSize {
 		flow.Shape = encoded
 	}
-	s.cache.flowValue = flow.appendEntry(s.cache.flowValue[:0])
-	s.result.addEntry(fingerprint, s.cache.flowValue)
+	s.tableCache.flowValue = flow.appendEntry(s.tableCache.flowValue[:0])
+	s.result.addEntry(fingerprint, s.tableCache.flowValue)
 }
 
 // addNames reports whether Distinct is zero, or stored has added a name.

@@ -37,7 +37,7 @@ func (s *Snapshot) visitFlowShapes(
 	next = readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (_ struct{}, size int) {
 		flow.Fingerprint = fingerprint.readID()
 		s.recordError(flow.readEntry(value.data))
-		switch presence := flow.GetPresence(buckets, s.machine.settings.Bucket); {
+		switch presence := flow.GetPresence(buckets, s.settings.Bucket); {
 		case presence.BucketCount == 0 || !isSelected(&flow):
 		case flow.Shape != nil:
 			visit(presence, flow.FirstSeen, flow.Shape)

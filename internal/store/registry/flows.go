@@ -179,11 +179,11 @@ func (f *Flow) readEntry(data []byte) error {
 }
 
 // combineFlows is combineValues for the flow table. The value is valid until the next call.
-func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRetained bool) {
+func (s *tableSnapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRetained bool) {
 	if row != nil {
 		values = append(slices.Clip(values), s.convertVersion3Flow(row))
 	}
-	sum, part := &s.cache.flowSum, &s.cache.flowPart
+	sum, part := &s.tableCache.flowSum, &s.tableCache.flowPart
 	*sum = Flow{FirstSeen: allBuckets, Runs: sum.Runs[:0], PartialRuns: sum.PartialRuns[:0]}
 	for _, entry := range slices.Backward(values) {
 		if s.recordError(part.readEntry(entry)); part.TrimRuns(s.State.ExpiredBefore) {
@@ -192,17 +192,17 @@ func (s *Snapshot) combineFlows(row []byte, values [][]byte) (value []byte, isRe
 			sum.PartialRuns.removeRuns(part.Runs) // announceRecords adds a second entry for a bucket.
 			sum.PartialRuns.addRuns(part.PartialRuns)
 		}
-		if part.Shape != nil && !s.cache.omitsShapes {
+		if part.Shape != nil && !s.tableCache.omitsShapes {
 			sum.Shape = part.Shape
 		}
 	}
-	s.cache.flowValue = sum.appendEntry(s.cache.flowValue[:0])
-	return s.cache.flowValue, len(sum.Runs) > 0
+	s.tableCache.flowValue = sum.appendEntry(s.tableCache.flowValue[:0])
+	return s.tableCache.flowValue, len(sum.Runs) > 0
 }
 
 // inheritFlows applies Flow.inheritFrom to each of flows, with its newest entry that has a retained run. It returns the
 // end of that entry's last run, or zero.
-func (s *Snapshot) inheritFlows(flows []Flow) (ends []model.Time) {
+func (s *tableSnapshot) inheritFlows(flows []Flow) (ends []model.Time) {
 	ends = make([]model.Time, len(flows))
 	var earlier Flow
 	inheritEntry := func(index int, _, value []byte) bool {
@@ -238,7 +238,7 @@ func listEmptyFlows(records []*Record) []Flow {
 }
 
 // inheritFirstBuckets is inheritFlows, and also sets FirstWhole where the entries lack it.
-func (s *Snapshot) inheritFirstBuckets(flows []Flow, state *state.State) (ends []model.Time) {
+func (s *tableSnapshot) inheritFirstBuckets(flows []Flow, state *state.State) (ends []model.Time) {
 	ends = s.inheritFlows(flows)
 	for index := range flows {
 		if flow := &flows[index]; flow.FirstWhole == 0 {
@@ -265,14 +265,14 @@ func (s *Snapshot) buildFlowSegment(
 	var value []byte
 	for index := range flows {
 		flow, first := &flows[index], records[0]
-		gapStart := first.Key.Bucket.Add(-minShapeGap * s.machine.settings.Bucket)
+		gapStart := first.Key.Bucket.Add(-minShapeGap * s.settings.Bucket)
 		if ends[index] <= max(gapStart, 0) && copiedSize < maxCopiedShapeSize {
 			flow.Shape, copiedSize = first.Shape, copiedSize+len(first.Shape)
 		}
 		for flow.Runs = runs[:0]; len(records) > 0 && records[0].Key.Fingerprint == flow.Fingerprint; records = records[1:] {
 			isMarked := records[0].Mark.IsPartial(state, records[0].Representative.Start)
 			flow.addBucket(records[0].Key.Bucket, !records[0].isEvidenceOfFlow(isMarked))
-			flow.addRecord(records[0], s.machine.settings)
+			flow.addRecord(records[0], s.settings)
 		}
 		runs, value = flow.Runs, flow.appendEntry(value[:0])
 		builder.AddEntry(flow.Fingerprint[:], value)
@@ -323,7 +323,7 @@ func (s *Snapshot) listFlows(rows scan) page[flowPage] {
 		return s.listSelectedFlows(rows)
 	}
 	var item flowPage
-	s.cache.omitsShapes = !rows.WithShapes
+	s.tableCache.omitsShapes = !rows.WithShapes
 	next := readPage(s, rows, s.scanTable, func(fingerprint, value *decoder) (struct{}, int) {
 		item.addEntry(fingerprint.data, value.data)
 		// A decoded flow is several times as large.

@@ -5,17 +5,17 @@ import "flowdedup/internal/platform/model"
 // maxPageItems limits a page of members or unresolved links.
 const maxPageItems = 16 << 10
 
-func (s *Snapshot) listMembers(selection memberRange) []model.TraceKey {
+func (s *traceSnapshot) listMembers(selection memberRange) []model.TraceKey {
 	return s.readMembers(selection, s.GetHeader(selection.Record)).listKeys()
 }
 
-func (s *Snapshot) listMemberTraces(selection memberRange) [][]byte {
+func (s *traceSnapshot) listMemberTraces(selection memberRange) [][]byte {
 	parts, _ := s.readMembers(selection, s.GetHeader(selection.Record)).listInlineParts()
 	return s.readDataList(parts)
 }
 
 // readMembers returns one page of selection. header is nil if the record has expired.
-func (s *Snapshot) readMembers(selection memberRange, header *Header) (members StoredTraces) {
+func (s *traceSnapshot) readMembers(selection memberRange, header *Header) (members StoredTraces) {
 	from, count := selection.From, min(selection.To-selection.From, maxPageItems)
 	if header != nil && from == 0 {
 		members = StoredTraces{{TraceKey: header.Representative, Location: header.location}}

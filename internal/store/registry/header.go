@@ -55,11 +55,13 @@ func (d *decoder) readHeader() (header Header) {
 }
 
 // GetHeaders returns the header, without Shape, of each of records, or nil where none is stored.
-func (s *Snapshot) GetHeaders(records []RecordKey) []*Header {
+func (s *tableSnapshot) GetHeaders(records []RecordKey) []*Header {
 	headers := make([]*Header, len(records))
 	s.visitRecordValues(headerTable, records, func(index int, value *decoder) { headers[index] = new(value.readHeader()) })
 	return headers
 }
 
 // GetHeader is GetHeaders for one record.
-func (s *Snapshot) GetHeader(record RecordKey) *Header { return s.GetHeaders([]RecordKey{record})[0] }
+func (s *tableSnapshot) GetHeader(record RecordKey) *Header {
+	return s.GetHeaders([]RecordKey{record})[0]
+}

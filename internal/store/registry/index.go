@@ -80,7 +80,7 @@ type placement struct {
 type Placements []placement
 
 // LookupTraces returns the placements of each of ids. One call for many IDs costs far less than a call for each.
-func (s *Snapshot) LookupTraces(ids []model.TraceID) []Placements {
+func (s *traceSnapshot) LookupTraces(ids []model.TraceID) []Placements {
 	type match struct {
 		indexEntry
 		idIndex int
@@ -135,7 +135,7 @@ func (s *Snapshot) LookupTraces(ids []model.TraceID) []Placements {
 }
 
 // LookupWindows is LookupTraces for the IDs of traces.
-func (s *Snapshot) LookupWindows(traces []model.TraceKey) []Placements {
+func (s *traceSnapshot) LookupWindows(traces []model.TraceKey) []Placements {
 	ids := make([]model.TraceID, len(traces))
 	for index, trace := range traces {
 		ids[index] = trace.ID
@@ -154,12 +154,12 @@ func (p Placements) Locate(start model.Time) (location Location, isFound bool) {
 }
 
 // LocateTrace returns the location of trace, if a retained group has it.
-func (s *Snapshot) LocateTrace(trace model.TraceKey) (location Location, isFound bool) {
+func (s *traceSnapshot) LocateTrace(trace model.TraceKey) (location Location, isFound bool) {
 	return s.LookupTraces([]model.TraceID{trace.ID})[0].Locate(trace.Start)
 }
 
 // IsMember reports whether the group of record has one of the windows of placements that opened in starts.
-func (s *Snapshot) IsMember(record RecordKey, placements Placements, starts model.TimeRange) bool {
+func (s *traceSnapshot) IsMember(record RecordKey, placements Placements, starts model.TimeRange) bool {
 	for index := range placements {
 		if p := &placements[index]; p.Member.Record.Bucket == record.Bucket && starts.Contains(p.Member.Trace.Start) &&
 			(p.Member.Record == record || p.entry != 0 && s.readSharedEntries(record, p.entry).hasEntry(p.entry)) {
@@ -170,7 +170,7 @@ func (s *Snapshot) IsMember(record RecordKey, placements Placements, starts mode
 }
 
 // AppendMemberships appends every membership of placements.
-func (s *Snapshot) AppendMemberships(memberships []Membership, placements Placements) []Membership {
+func (s *traceSnapshot) AppendMemberships(memberships []Membership, placements Placements) []Membership {
 	for _, p := range placements {
 		memberships = slices.AppendSeq(append(memberships, p.Membership), s.iterateSharers(p))
 	}
@@ -179,7 +179,7 @@ func (s *Snapshot) AppendMemberships(memberships []Membership, placements Placem
 
 // findTraces returns, for each window of ids, its memberships as a representative and in provisional groups, and at
 // most maxFoundGroups others, which include the first in order of StoredAt and record.
-func (s *Snapshot) findTraces(ids []model.TraceID) (memberships []Membership) {
+func (s *traceSnapshot) findTraces(ids []model.TraceID) (memberships []Membership) {
 	for _, placements := range s.LookupTraces(ids) {
 		slices.SortStableFunc(placements, func(a, b placement) int {
 			return cmp.Or(cmp.Compare(a.Member.Trace.Start, b.Member.Trace.Start), cmp.Compare(a.StoredAt, b.StoredAt))
@@ -206,7 +206,7 @@ func (s *Snapshot) findTraces(ids []model.TraceID) (memberships []Membership) {
 }
 
 // getTraces returns the inline parts of a prefix of traces. It stops at a trace that is not stored.
-func (s *Snapshot) getTraces(traces []model.TraceKey) [][]byte {
+func (s *traceSnapshot) getTraces(traces []model.TraceKey) [][]byte {
 	var locations []Location
 	size := 0
 	for index, placements := range s.LookupWindows(traces) {

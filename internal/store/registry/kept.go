@@ -38,8 +38,8 @@ func (k RecordKey) IsKept(settings model.Settings) bool {
 }
 
 // getRoles returns Membership.IsRepresentative and Membership.IsKept for the first member of record.
-func (s *Snapshot) getRoles(record RecordKey) (isRepresentative, isKept bool) {
-	isKept = record.IsKept(s.machine.settings)
+func (s *rowSnapshot) getRoles(record RecordKey) (isRepresentative, isKept bool) {
+	isKept = record.IsKept(s.settings)
 	return !isKept, isKept
 }
 

@@ -49,7 +49,7 @@ func (l Location) getInlinePart() Location {
 }
 
 // getTracePart returns nil if the trace is not stored.
-func (s *Snapshot) getTracePart(start traceOffset) *tracePart {
+func (s *traceSnapshot) getTracePart(start traceOffset) *tracePart {
 	whole, isFound := s.LocateTrace(start.Trace)
 	if !isFound || start.Offset < 0 {
 		return nil

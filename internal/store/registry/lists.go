@@ -55,41 +55,41 @@ func (s *sharer) getKey() key {
 }
 
 // readSharedEntries returns the entries that record shares in the list of id. They are valid until the next call.
-func (s *Snapshot) readSharedEntries(record RecordKey, id listEntryID) *entrySet {
-	last, rowID := &s.cache.lastSharer, sharerID{record, id.getFirst()}
+func (s *traceSnapshot) readSharedEntries(record RecordKey, id listEntryID) *entrySet {
+	last, rowID := &s.listCache.lastSharer, sharerID{record, id.getFirst()}
 	if last.sharerID == rowID {
 		return &last.entries
 	}
-	entries, isCached := s.cache.sharedEntries[rowID]
+	entries, isCached := s.listCache.sharedEntries[rowID]
 	if *last = (sharer{rowID, entries}); !isCached {
-		if s.cache.sharedEntries == nil || len(s.cache.sharedEntries) >= maxCachedLists*maxListEntries {
-			s.cache.sharedEntries = map[sharerID]entrySet{}
+		if s.listCache.sharedEntries == nil || len(s.listCache.sharedEntries) >= maxCachedLists*maxListEntries {
+			s.listCache.sharedEntries = map[sharerID]entrySet{}
 		}
 		copy(last.entries[:], s.getRow(last.getKey()))
-		s.cache.sharedEntries[rowID] = last.entries
+		s.listCache.sharedEntries[rowID] = last.entries
 	}
 	return &last.entries
 }
 
 // iterateSharers yields the memberships of the groups that share p, in order of record. Their StoredAt is just after
 // that of p, which therefore comes first.
-func (s *Snapshot) iterateSharers(p placement) iter.Seq[Membership] {
+func (s *traceSnapshot) iterateSharers(p placement) iter.Seq[Membership] {
 	return func(yield func(Membership) bool) {
 		if p.entry == 0 {
 			return
 		}
 		bucket := p.Member.Record.Bucket
-		if s.cache.sharedList != p.entry.getFirst() {
-			s.cache.sharedList, s.cache.sharers = p.entry.getFirst(), nil
+		if s.listCache.sharedList != p.entry.getFirst() {
+			s.listCache.sharedList, s.listCache.sharers = p.entry.getFirst(), nil
 			s.scanPrefix(getListKey(sharerTable, bucket, p.entry), func(rowKey, value *decoder) bool {
 				row := sharer{sharerID: sharerID{RecordKey{Bucket: rowKey.readTime()}, listEntryID(rowKey.readInteger())}}
 				row.record.Fingerprint = rowKey.readID()
 				copy(row.entries[:], value.data)
-				s.cache.sharers = append(s.cache.sharers, row)
+				s.listCache.sharers = append(s.listCache.sharers, row)
 				return true
 			})
 		}
-		for _, row := range s.cache.sharers {
+		for _, row := range s.listCache.sharers {
 			member := Member{Record: row.record, Trace: p.Member.Trace}
 			if row.entries.hasEntry(p.entry) && !yield(Membership{Member: member, StoredAt: p.StoredAt + 1}) {
 				return
@@ -99,16 +99,16 @@ func (s *Snapshot) iterateSharers(p placement) iter.Seq[Membership] {
 }
 
 // readList returns the list that has id. It is nil after an error, and if the list's provisional group is deleted.
-func (s *Snapshot) readList(bucket model.Time, id listEntryID) []placement {
-	list, isCached := s.cache.lists[id.getFirst()]
+func (s *traceSnapshot) readList(bucket model.Time, id listEntryID) []placement {
+	list, isCached := s.listCache.lists[id.getFirst()]
 	if !isCached {
-		if s.cache.lists == nil || len(s.cache.lists) >= maxCachedLists {
-			s.cache.lists = map[listEntryID][]placement{}
+		if s.listCache.lists == nil || len(s.listCache.lists) >= maxCachedLists {
+			s.listCache.lists = map[listEntryID][]placement{}
 		}
 		if row := s.getRow(getListKey(listTable, bucket, id)); row != nil {
 			list = s.decodeList(bucket, id.getFirst(), row)
 		}
-		s.cache.lists[id.getFirst()] = list
+		s.listCache.lists[id.getFirst()] = list
 	}
 	if id.getIndex() < len(list) {
 		return list
@@ -119,7 +119,7 @@ func (s *Snapshot) readList(bucket model.Time, id listEntryID) []placement {
 	return nil
 }
 
-func (s *Snapshot) decodeList(bucket model.Time, first listEntryID, row []byte) []placement {
+func (s *traceSnapshot) decodeList(bucket model.Time, first listEntryID, row []byte) []placement {
 	packed, list := decoder{data: row}, make([]placement, 0, len(row)/minStoredTraceSize)
 	p := placement{entry: first}
 	for p.Member.Record.Bucket, p.StoredAt = bucket, packed.readTime(); packed.hasMore(); p.entry++ {
@@ -135,7 +135,7 @@ func (s *Snapshot) decodeList(bucket model.Time, first listEntryID, row []byte) 
 }
 
 // iterateMemberRow yields the traces of a row of the member table, after the first skippedCount.
-func (s *Snapshot) iterateMemberRow(bucket model.Time, row *decoder, skippedCount int) iter.Seq[StoredTrace] {
+func (s *traceSnapshot) iterateMemberRow(bucket model.Time, row *decoder, skippedCount int) iter.Seq[StoredTrace] {
 	if row.hasMore() && row.data[0] != rangesMarker {
 		return iterateVersion3MemberRow(row, skippedCount)
 	}

@@ -53,7 +53,7 @@ func (m *machine) NewMachine() consensus.StateMachine { return newMachine(m.shar
 
 // Load implements consensus.StateMachine.
 func (m *machine) Load(reader *consensus.Reader) error {
-	m.Snapshot = Snapshot{machine: m, reader: reader}
+	m.resetReader(m, reader)
 	m.decodeState(m.getRow(newKey(stateTable)))
 	if m.err == nil && m.State.FormatVersion > formatVersion {
 		return fmt.Errorf("registry shard %d has format version %d, but this program supports versions up to %d",
@@ -73,7 +73,8 @@ func (m *machine) Apply(batch *consensus.Batch, command []byte) (any, error) {
 	if err := validateCommand(command); err != nil {
 		return nil, err
 	}
-	m.batch, m.reader, m.cache = batch, &batch.Reader, snapshotCache{}
+	m.batch, m.reader = batch, &batch.Reader
+	m.clearCaches()
 	var result commandResult
 	switch body := command[2:]; commandKind(command[1]) {
 	case reportCommand:
@@ -146,7 +147,7 @@ func (m *machine) Flush(batch *consensus.Batch) error {
 		}
 	}
 	clear(m.dirtyBuckets)
-	m.cache = snapshotCache{}
+	m.clearCaches()
 	if m.areCursorsDirty {
 		batch.Set(newKey(partitionTable), m.encodeCursors())
 		m.areCursorsDirty = false
@@ -186,7 +187,7 @@ func (m *machine) editBucket(start model.Time) *BucketSummary {
 }
 
 // GetBucket returns the summary of the bucket that begins at start.
-func (s *Snapshot) GetBucket(start model.Time) BucketSummary {
+func (s *rowSnapshot) GetBucket(start model.Time) BucketSummary {
 	summary := BucketSummary{Start: start}
 	s.getValue(newKey(bucketTable).addTime(start), &summary)
 	return summary

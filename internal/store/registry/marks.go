@@ -94,7 +94,7 @@ func (s *Snapshot) addLargeClaims(flows []Flow, added []Task, isPartial func(mar
 }
 
 // findFirstWhole returns the FirstWhole of a stored flow whose entries lack it, because its records have NoMark.
-func (s *Snapshot) findFirstWhole(flow *Flow, state *state.State) model.Time {
+func (s *tableSnapshot) findFirstWhole(flow *Flow, state *state.State) model.Time {
 	if !flow.IsAnnounced {
 		return NoWholeRecord
 	}

@@ -44,14 +44,14 @@ func (s *Shard) getSealedBucket(state *ShardState) model.Time {
 }
 
 // selectMerge returns the smallest merge that a table of a bucket from the given start on needs, or nil.
-func (s *Snapshot) selectMerge(from model.Time, indexPeriod time.Duration) (selected *segmentChange) {
+func (s *tableSnapshot) selectMerge(from model.Time, indexPeriod time.Duration) (selected *segmentChange) {
 	selectedSize := 0
 	s.scanRows(newKey(manifestTable).addTime(from), newKey(manifestTable).getEnd(), func(rowKey, value *decoder) bool {
 		change := &segmentChange{Table: tableID{Bucket: rowKey.readTime(), Table: table(rowKey.readBytes(1)[0])}}
 		s.decodeValue(value.data, &change.Replaced)
 		if change.Table == traceIndex {
 			change.Replaced = selectIndexMerge(change.Replaced, indexPeriod)
-		} else if change.Table.Bucket >= s.machine.settings.GetBucket(s.State.GetSealedTo()).From {
+		} else if change.Table.Bucket >= s.settings.GetBucket(s.State.GetSealedTo()).From {
 			change.Replaced = segment.SelectMerge(change.Replaced)
 		}
 		size := 0

@@ -12,7 +12,7 @@ import (
 )
 
 // visitBlocks calls visit with each block of ids, decompressed into buffer if that is large enough.
-func (s *Snapshot) visitBlocks(ids []blockID, buffer []byte, visit func(index int, block []byte)) {
+func (s *packSnapshot) visitBlocks(ids []blockID, buffer []byte, visit func(index int, block []byte)) {
 	if s.countRows(len(ids)); s.err != nil {
 		return
 	}
@@ -78,13 +78,13 @@ func (r *packRead) addData(location Location, references *decoder, start int, de
 }
 
 // readDataList returns the data of locations.
-func (s *Snapshot) readDataList(locations []Location) [][]byte {
+func (s *packSnapshot) readDataList(locations []Location) [][]byte {
 	return s.readData(locations, 0, math.MaxInt)
 }
 
 // readPart returns up to maxInlineTraceSize bytes of the data of location from start on, and the size of all data.
 // It applies no erasure, which the stored.Trace that reads the parts must do.
-func (s *Snapshot) readPart(location Location, start int) (part []byte, totalSize int) {
+func (s *packSnapshot) readPart(location Location, start int) (part []byte, totalSize int) {
 	location = s.resolveLocations([]Location{location})[0]
 	part = s.readData([]Location{location}, start, maxInlineTraceSize)[0]
 	if !location.isCompact {
@@ -95,7 +95,7 @@ func (s *Snapshot) readPart(location Location, start int) (part []byte, totalSiz
 
 // readData returns up to maxSize bytes of the data of each of locations, from start on. A compact trace is whole.
 // With a maxSize of math.MaxInt, a trace lacks what the erasures have yet to remove from the shard.
-func (s *Snapshot) readData(locations []Location, start, maxSize int) [][]byte {
+func (s *packSnapshot) readData(locations []Location, start, maxSize int) [][]byte {
 	var expander otlp.Expander
 	results := make([][]byte, len(locations))
 	for index, stored := range s.readStoredData(locations, start, maxSize) {
@@ -115,7 +115,7 @@ type storedData struct {
 }
 
 // readStoredData is readData without expanding compact traces.
-func (s *Snapshot) readStoredData(locations []Location, start, maxSize int) []storedData {
+func (s *packSnapshot) readStoredData(locations []Location, start, maxSize int) []storedData {
 	var referenceRead, dataRead packRead
 	locations = s.resolveLocations(locations)
 	references, results := make([]decoder, len(locations)), make([]storedData, len(locations))
@@ -145,7 +145,7 @@ func (s *Snapshot) readStoredData(locations []Location, start, maxSize int) []st
 
 // copyRanges reads each block once, through one iterator and into one buffer, because scattered locations need a block
 // of their own for a few hundred bytes each.
-func (s *Snapshot) copyRanges(read packRead) {
+func (s *packSnapshot) copyRanges(read packRead) {
 	if len(read.ids) == 0 {
 		return
 	}
@@ -154,7 +154,7 @@ func (s *Snapshot) copyRanges(read packRead) {
 	})
 }
 
-func (s *Snapshot) copyParts(parts []blockPart, block []byte) {
+func (s *packSnapshot) copyParts(parts []blockPart, block []byte) {
 	for _, part := range parts {
 		if copy(part.destination, block[min(part.offset, len(block)):]) < len(part.destination) {
 			s.recordError(errMalformed)
@@ -164,7 +164,7 @@ func (s *Snapshot) copyParts(parts []blockPart, block []byte) {
 
 // ListLinkTargets returns the targets of the links of the traces at a prefix of locations. The prefix ends once it has
 // targetLimit targets.
-func (s *Snapshot) ListLinkTargets(locations []Location, targetLimit int) (lists [][]model.TraceID) {
+func (s *packSnapshot) ListLinkTargets(locations []Location, targetLimit int) (lists [][]model.TraceID) {
 	var read packRead
 	encoded := make([][]byte, 0, len(locations))
 	for _, location := range s.resolveLocations(locations) {

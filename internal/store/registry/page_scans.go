@@ -20,7 +20,7 @@ const (
 )
 
 // IsPastDeadline reports whether a page must end after its current batch.
-func (s *Snapshot) IsPastDeadline() bool {
+func (s *rowSnapshot) IsPastDeadline() bool {
 	return s.err != nil || !s.pageDeadline.IsZero() && time.Now().After(s.pageDeadline)
 }
 
@@ -63,7 +63,7 @@ type blockShapes struct {
 }
 
 // visitEncodedShapes passes the shape at each of locations to visit, in any order. It is valid during the call.
-func (s *Snapshot) visitEncodedShapes(locations []Location, visit func(index int, encoded []byte)) {
+func (s *packSnapshot) visitEncodedShapes(locations []Location, visit func(index int, encoded []byte)) {
 	var blocks []blockShapes
 	positions := map[blockID]int{}
 	for index := range locations {
@@ -85,7 +85,7 @@ func (s *Snapshot) visitEncodedShapes(locations []Location, visit func(index int
 }
 
 // visitBlockShapes copies only the shapes that continue in a further block.
-func (s *Snapshot) visitBlockShapes(
+func (s *packSnapshot) visitBlockShapes(
 	blocks []blockShapes, locations []Location, buffer []byte, visit func(index int, encoded []byte),
 ) {
 	read := packRead{parts: map[blockID][]blockPart{}}
@@ -123,7 +123,7 @@ func (s *Snapshot) visitBlockShapes(
 
 // decodeShape returns an empty shape after an error. The result refers to encoded, and is valid until the next call.
 func (s *Snapshot) decodeShape(encoded []byte) *shape.Shape {
-	decoded, err := s.cache.shapes.DecodeInPlace(encoded)
+	decoded, err := s.shapes.DecodeInPlace(encoded)
 	if err != nil {
 		s.recordError(err)
 		return new(shape.Shape)

@@ -21,7 +21,7 @@ func (s *Snapshot) getSummary(starts model.TimeRange) *ShardSummary {
 	s.scanRows(lower, upper, func(_, value *decoder) bool {
 		var bucket BucketSummary
 		s.decodeValue(value.data, &bucket)
-		if !(RecordKey{Bucket: bucket.Start}).IsKept(s.machine.settings) {
+		if !(RecordKey{Bucket: bucket.Start}).IsKept(s.settings) {
 			summary.Buckets = append(summary.Buckets, bucket)
 		}
 		return true
@@ -77,7 +77,7 @@ func (s *Snapshot) listRecords(rows scan) page[*Record] {
 }
 
 // scanCounts reads the stored counts of records, which are in order of key.
-func (s *Snapshot) scanCounts(records []*Record) {
+func (s *tableSnapshot) scanCounts(records []*Record) {
 	// The counts table has the same order, with additional rows for the claims that are not stored.
 	upper := newKey(countsTable).addRecord(records[len(records)-1].Key).getEnd()
 	s.scanTable(newKey(countsTable).addRecord(records[0].Key), upper, func(rowKey, value *decoder) bool {

@@ -35,7 +35,7 @@ func (l Location) CompareOffsets(other Location) int { return l.offset - other.o
 type Extent struct{ Start, End int }
 
 // ListExtents returns the bytes that each of the present locations takes in its pack.
-func (s *Snapshot) ListExtents(present []Location) []Extent {
+func (s *packSnapshot) ListExtents(present []Location) []Extent {
 	var read packRead
 	extents, references := make([]Extent, len(present)), make([]decoder, len(present))
 	for index, location := range present {
@@ -74,7 +74,7 @@ func (p Placements) ListLocations() (locations []Location) {
 }
 
 // HasBytesAt reports whether pack, which has at least offset bytes, has more.
-func (s *Snapshot) HasBytesAt(pack PackID, offset int) (hasBytes bool) {
+func (s *packSnapshot) HasBytesAt(pack PackID, offset int) (hasBytes bool) {
 	blockKey := blockID{pack, offset / blockSize}.getKey()
 	s.recordError(s.reader.VisitAttachedRows([][]byte{blockKey}, func(_ int, compressed []byte) {
 		hasBytes = int((&decoder{data: compressed}).readVarint()) > offset%blockSize // An S2 block starts with its size.

@@ -84,7 +84,7 @@ func (id blockID) getRelocationKey() key {
 }
 
 // resolveLocations returns the present location of each of locations.
-func (s *Snapshot) resolveLocations(locations []Location) []Location {
+func (s *packSnapshot) resolveLocations(locations []Location) []Location {
 	if s.State.Erasure.Version == 0 {
 		return locations
 	}

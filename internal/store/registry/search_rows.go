@@ -123,7 +123,7 @@ func (s *Snapshot) ListAddedTraces(first, end uint64) []model.TraceKey {
 }
 
 // VisitTraces passes those of traces that a retained group has to visit, in order. A trace is valid during the call.
-func (s *Snapshot) VisitTraces(traces []model.TraceKey, visit func(index int, trace stored.Trace) error) {
+func (s *traceSnapshot) VisitTraces(traces []model.TraceKey, visit func(index int, trace stored.Trace) error) {
 	var indexes []int
 	var locations []Location
 	for index, placements := range s.LookupWindows(traces) {

@@ -83,7 +83,7 @@ func (m *machine) changeSegments(change segmentChange) {
 }
 
 func (m *machine) putManifest(id tableID, segments []segment.Segment) {
-	m.cache.manifests[id] = segments
+	m.tableCache.manifests[id] = segments
 	m.batch.Set(id.getKey(), codec.Encode(segments))
 	m.State.SegmentVersion++
 }
@@ -100,19 +100,19 @@ func (m *machine) expireSegments() {
 	}
 }
 
-func (s *Snapshot) listSegments(id tableID) []segment.Segment {
-	segments, isCached := s.cache.manifests[id]
+func (s *tableSnapshot) listSegments(id tableID) []segment.Segment {
+	segments, isCached := s.tableCache.manifests[id]
 	if !isCached {
-		if s.getValue(id.getKey(), &segments); s.cache.manifests == nil {
-			s.cache.manifests = map[tableID][]segment.Segment{}
+		if s.getValue(id.getKey(), &segments); s.tableCache.manifests == nil {
+			s.tableCache.manifests = map[tableID][]segment.Segment{}
 		}
-		s.cache.manifests[id] = segments
+		s.tableCache.manifests[id] = segments
 	}
 	return segments
 }
 
 // useSegments calls use with segments of id. The table is valid during the call.
-func (s *Snapshot) useSegments(id tableID, segments []segment.Segment, use func(segment.Table) error) {
+func (s *tableSnapshot) useSegments(id tableID, segments []segment.Segment, use func(segment.Table) error) {
 	t := segment.Table{PrefixSize: id.getPrefixSize(), Segments: segments}
 	if len(segments) == 0 || s.err != nil {
 		t.Segments = nil
@@ -127,7 +127,7 @@ func (s *Snapshot) useSegments(id tableID, segments []segment.Segment, use func(
 }
 
 // lookupEntries is segment.Table.Lookup on the segments of id.
-func (s *Snapshot) lookupEntries(id tableID, count int, getPrefix func(int) []byte, visit segment.EntryVisitor) {
+func (s *tableSnapshot) lookupEntries(id tableID, count int, getPrefix func(int) []byte, visit segment.EntryVisitor) {
 	if segments := s.listSegments(id); len(segments) > 0 && count > 0 {
 		s.countRows(count)
 		s.useSegments(id, segments, func(t segment.Table) error { return t.Lookup(count, getPrefix, visit) })
@@ -135,7 +135,7 @@ func (s *Snapshot) lookupEntries(id tableID, count int, getPrefix func(int) []by
 }
 
 // visitRecordValues calls visit with the current value, in the headers or the counts, of each of records that has one.
-func (s *Snapshot) visitRecordValues(t table, records []RecordKey, visit func(index int, value *decoder)) {
+func (s *tableSnapshot) visitRecordValues(t table, records []RecordKey, visit func(index int, value *decoder)) {
 	isFound := make([]bool, len(records))
 	var value decoder
 	visitValue := func(index int, _, data []byte) bool {
@@ -167,7 +167,7 @@ func (s *Snapshot) visitRecordValues(t table, records []RecordKey, visit func(in
 
 // lookupRecordEntries looks up the records at indexes in the segments of t. All buckets share one iterator, which costs
 // more to open than a lookup.
-func (s *Snapshot) lookupRecordEntries(t table, records []RecordKey, indexes []int, visit segment.EntryVisitor) {
+func (s *tableSnapshot) lookupRecordEntries(t table, records []RecordKey, indexes []int, visit segment.EntryVisitor) {
 	var ids []tableID
 	var groups [][]int
 	for bucket, group := range groupByBucket(indexes, func(index int) model.Time { return records[index].Bucket }) {
@@ -195,7 +195,7 @@ func (s *Snapshot) lookupRecordEntries(t table, records []RecordKey, indexes []i
 
 // combineValues returns the value of a key of t that has row, unless that is nil, and values in segments, the newest
 // first. A header has a row once it has changed. All other rows are of version 3, and so older than the segments.
-func (s *Snapshot) combineValues(t table, entryKey, row []byte, values [][]byte) (value []byte, isRetained bool) {
+func (s *tableSnapshot) combineValues(t table, entryKey, row []byte, values [][]byte) (value []byte, isRetained bool) {
 	switch {
 	case t == flowTable:
 		return s.combineFlows(row, values)
@@ -208,7 +208,7 @@ func (s *Snapshot) combineValues(t table, entryKey, row []byte, values [][]byte)
 }
 
 // scanTable is scanRows over the rows and the segments of the flows, or of one bucket's headers or counts.
-func (s *Snapshot) scanTable(lower, upper key, visit rowVisitor) {
+func (s *tableSnapshot) scanTable(lower, upper key, visit rowVisitor) {
 	id := tableID{Bucket: allBuckets, Table: table(lower[0])}
 	if id.Table != flowTable {
 		id.Bucket = (&decoder{data: lower[1:]}).readTime()

@@ -97,7 +97,7 @@ func readSnapshot[Argument, Result any](
 
 // setCaller makes the reads of s fail once ctx has ended. A page ends after a third of the remaining time, so that a
 // slow scan still makes progress before its caller's timeout.
-func (s *Snapshot) setCaller(ctx context.Context) {
+func (s *rowSnapshot) setCaller(ctx context.Context) {
 	s.reader.SetContext(ctx)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		s.pageDeadline = time.Now().Add(time.Until(deadline) / 3)
@@ -105,7 +105,7 @@ func (s *Snapshot) setCaller(ctx context.Context) {
 }
 
 // isPageOverdue reports whether a page with itemCount items must end. It reads the clock for few of them.
-func (s *Snapshot) isPageOverdue(itemCount int) bool {
+func (s *rowSnapshot) isPageOverdue(itemCount int) bool {
 	const clockInterval = 64
 	return itemCount%clockInterval == clockInterval-1 && !s.pageDeadline.IsZero() && time.Now().After(s.pageDeadline)
 }

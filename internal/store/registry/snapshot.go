@@ -15,14 +15,22 @@ import (
 
 // Snapshot is a consistent view of one shard. It retains its first error, and after it behaves as if
 // empty. The function that supplied the snapshot returns that error.
+//
+// It consists of layers, each of which embeds the previous one: rowSnapshot, tableSnapshot, packSnapshot, traceSnapshot
+// and Snapshot, whose own methods read the queues and answer queries.
 type Snapshot struct {
-	State   ShardState
+	traceSnapshot
+	// machine supplies the counts and the traffic that are only in memory.
 	machine *machine
-	reader  *consensus.Reader
-	err     error
-	cache   snapshotCache
-	// erasures has those that the shard has not finished. It is nil in the state machine.
-	erasures *erasure.Set
+	shapes  shape.Decoder
+}
+
+// rowSnapshot reads rows of the Raft group. It owns the reader, the first error, and the limits of one read.
+type rowSnapshot struct {
+	State    ShardState
+	settings model.Settings
+	reader   *consensus.Reader
+	err      error
 	// largeReads is notified once, when rowCount reaches minLargeReadRows.
 	largeReads notify.Signal
 	rowCount   int
@@ -30,26 +38,60 @@ type Snapshot struct {
 	pageDeadline time.Time
 }
 
-// snapshotCache holds decoded rows and buffers. The state machine empties it before each command.
-type snapshotCache struct {
+// tableSnapshot reads the tables that consist of rows and segments, such as headers, counts and flows. It owns the
+// decoded manifests, and the buffers in which the entries of a flow are combined.
+type tableSnapshot struct {
+	rowSnapshot
+	tableCache tableCache
+}
+
+// tableCache holds the decoded rows and the buffers of a tableSnapshot.
+type tableCache struct {
 	manifests map[tableID][]segment.Segment
-	lists     map[listEntryID][]placement
-	// sharers has all rows of sharedList.
-	sharedList    listEntryID
-	sharers       []sharer
-	lastSharer    sharer
-	sharedEntries map[sharerID]entrySet
-	shapes        shape.Decoder
 	// The remaining fields are the state of combineFlows.
 	omitsShapes       bool
 	flowSum, flowPart Flow
 	flowValue         []byte
 }
 
+// packSnapshot reads traces and shapes from packs, by Location. It owns the erasures that it applies to them.
+type packSnapshot struct {
+	tableSnapshot
+	// erasures has those that the shard has not finished. It is nil in the state machine.
+	erasures *erasure.Set
+}
+
+// traceSnapshot finds traces by ID, and the members of groups. It owns the decoded lists and their sharers.
+type traceSnapshot struct {
+	packSnapshot
+	listCache listCache
+}
+
+// listCache holds the decoded rows of a traceSnapshot.
+type listCache struct {
+	lists map[listEntryID][]placement
+	// sharers has all rows of sharedList.
+	sharedList    listEntryID
+	sharers       []sharer
+	lastSharer    sharer
+	sharedEntries map[sharerID]entrySet
+}
+
+// resetReader makes s a view of the shard of m through reader, with a zero State, no error and empty caches.
+func (s *Snapshot) resetReader(m *machine, reader *consensus.Reader) {
+	*s = Snapshot{machine: m}
+	s.settings, s.reader = m.settings, reader
+}
+
+// clearCaches drops the decoded rows and the buffers of all layers. The state machine calls it before each command.
+func (s *Snapshot) clearCaches() {
+	s.tableCache, s.listCache, s.shapes = tableCache{}, listCache{}, shape.Decoder{}
+}
+
 // minLargeReadRows is above the number of buckets at the default retention, whose list clients poll.
 const minLargeReadRows = 1024
 
-func (s *Snapshot) countRows(count int) {
+func (s *rowSnapshot) countRows(count int) {
 	if s.rowCount += count; s.rowCount >= minLargeReadRows {
 		s.largeReads.NotifyOne()
 		s.largeReads = nil
@@ -65,7 +107,8 @@ type decodedState struct {
 
 // newSnapshot is safe for concurrent use.
 func (m *machine) newSnapshot(reader *consensus.Reader) *Snapshot {
-	snapshot := &Snapshot{machine: m, reader: reader}
+	snapshot := &Snapshot{}
+	snapshot.resetReader(m, reader)
 	row := snapshot.getRow(newKey(stateTable))
 	if last := m.lastDecoded.Load(); last != nil && last.row == string(row) {
 		snapshot.State = last.state
@@ -78,7 +121,7 @@ func (m *machine) newSnapshot(reader *consensus.Reader) *Snapshot {
 // decodeState sets State from row, which is nil in a new shard.
 func (s *Snapshot) decodeState(row []byte) {
 	if row == nil {
-		s.State = newShardState(s.machine.shard, s.machine.settings.Origin)
+		s.State = newShardState(s.machine.shard, s.settings.Origin)
 	} else {
 		s.decodeValue(row, &s.State)
 	}
@@ -107,10 +150,10 @@ func (s *ShardState) updateProgress() {
 	s.Progress.Cursor = min(s.Progress.Cursor, cmp.Or(s.UnjudgedFrom, noAnchor), cmp.Or(s.UnnamedFrom, noAnchor))
 }
 
-func (s *Snapshot) recordError(err error) { s.err = cmp.Or(s.err, err) }
+func (s *rowSnapshot) recordError(err error) { s.err = cmp.Or(s.err, err) }
 
 // getRow returns the value of rowKey, or nil if it is absent.
-func (s *Snapshot) getRow(rowKey key) []byte {
+func (s *rowSnapshot) getRow(rowKey key) []byte {
 	if s.err != nil {
 		return nil
 	}
@@ -119,7 +162,7 @@ func (s *Snapshot) getRow(rowKey key) []byte {
 	return value
 }
 
-func (s *Snapshot) hasRow(rowKey key) bool {
+func (s *rowSnapshot) hasRow(rowKey key) bool {
 	isFound, err := s.reader.HasKey(rowKey)
 	s.recordError(err)
 	return isFound && s.err == nil
@@ -127,7 +170,7 @@ func (s *Snapshot) hasRow(rowKey key) bool {
 
 // visitRows calls visit with the index and the value of each of count keys that exists. For many keys
 // it is several times faster than getRow. The value is valid only during the call.
-func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(index int, value []byte)) {
+func (s *rowSnapshot) visitRows(count int, getKey func(index int) key, visit func(index int, value []byte)) {
 	s.countRows(count)
 	keys := make([][]byte, count)
 	for index := range keys {
@@ -138,7 +181,7 @@ func (s *Snapshot) visitRows(count int, getKey func(index int) key, visit func(i
 
 // visitPrefixes is consensus.Reader.VisitPrefixes. getPrefix returns nil for a prefix to omit. If the table has few
 // rows, it is far faster than visitRows.
-func (s *Snapshot) visitPrefixes(count int, getPrefix func(index int) key, visit func(int, []byte, []byte) bool) {
+func (s *rowSnapshot) visitPrefixes(count int, getPrefix func(index int) key, visit func(int, []byte, []byte) bool) {
 	s.countRows(count)
 	prefixes := make([][]byte, count)
 	for index := range prefixes {
@@ -148,7 +191,7 @@ func (s *Snapshot) visitPrefixes(count int, getPrefix func(index int) key, visit
 }
 
 // getValue decodes the value of rowKey into destination, and reports whether the row exists.
-func (s *Snapshot) getValue(rowKey key, destination any) bool {
+func (s *rowSnapshot) getValue(rowKey key, destination any) bool {
 	value := s.getRow(rowKey)
 	if value != nil {
 		s.decodeValue(value, destination)
@@ -156,7 +199,7 @@ func (s *Snapshot) getValue(rowKey key, destination any) bool {
 	return value != nil
 }
 
-func (s *Snapshot) decodeValue(value []byte, destination any) {
+func (s *rowSnapshot) decodeValue(value []byte, destination any) {
 	s.recordError(codec.Decode(value, destination))
 }
 
@@ -164,17 +207,17 @@ func (s *Snapshot) decodeValue(value []byte, destination any) {
 // returns whether to continue.
 type rowVisitor func(rowKey, value *decoder) bool
 
-func (s *Snapshot) scanRows(lower, upper key, visit rowVisitor) {
+func (s *rowSnapshot) scanRows(lower, upper key, visit rowVisitor) {
 	s.recordError(s.reader.Scan(lower, upper, s.adaptVisitor(visit)))
 }
 
-func (s *Snapshot) scanPrefix(prefix key, visit rowVisitor) {
+func (s *rowSnapshot) scanPrefix(prefix key, visit rowVisitor) {
 	s.scanRows(prefix, prefix.getEnd(), visit)
 }
 
 // scanChunks visits a list that is stored in chunks, each under prefix and the index of its
 // first item. It starts with the chunk that contains the item at index.
-func (s *Snapshot) scanChunks(prefix key, index uint64, visit func(firstIndex uint64, value *decoder) bool) {
+func (s *rowSnapshot) scanChunks(prefix key, index uint64, visit func(firstIndex uint64, value *decoder) bool) {
 	upper := prefix.getEnd()
 	readIndex := func(rowKey *decoder) uint64 {
 		rowKey.readBytes(len(prefix) - 1)
@@ -192,7 +235,7 @@ func (s *Snapshot) scanChunks(prefix key, index uint64, visit func(firstIndex ui
 	})
 }
 
-func (s *Snapshot) adaptVisitor(visit rowVisitor) func(rowKey, value []byte) (bool, error) {
+func (s *rowSnapshot) adaptVisitor(visit rowVisitor) func(rowKey, value []byte) (bool, error) {
 	var keyDecoder, valueDecoder decoder
 	return func(rowKey, value []byte) (bool, error) {
 		s.countRows(1)

@@ -79,7 +79,7 @@ func (d *decoder) readVersion3Placement(p *placement) {
 }
 
 // readVersion3Placements is LookupTraces for the rows of the index table.
-func (s *Snapshot) readVersion3Placements(ids []model.TraceID) []Placements {
+func (s *traceSnapshot) readVersion3Placements(ids []model.TraceID) []Placements {
 	results := make([]Placements, len(ids))
 	if s.State.FormatVersion == formatVersion && s.State.Version3SequenceEnd == 0 {
 		return results

@@ -9,13 +9,13 @@ import (
 // the segments until they expire, so no migration rewrites them.
 
 // readVersion3Flows overwrites each of flows with the row of its fingerprint, if there is one.
-func (s *Snapshot) readVersion3Flows(flows []Flow) {
+func (s *tableSnapshot) readVersion3Flows(flows []Flow) {
 	s.visitRows(len(flows), func(index int) key { return newKey(flowTable).addID(flows[index].Fingerprint) },
 		func(index int, value []byte) { s.decodeValue(value, &flows[index]) })
 }
 
 // loadVersion3Flows returns the flows of records, which are in bucket order. It creates those that are not stored.
-func (s *Snapshot) loadVersion3Flows(records []*Record) map[model.Fingerprint]*Flow {
+func (s *tableSnapshot) loadVersion3Flows(records []*Record) map[model.Fingerprint]*Flow {
 	flows, byFingerprint := make([]Flow, 0, len(records)), make(map[model.Fingerprint]*Flow, len(records))
 	for index := range records {
 		if record := records[index].Key; byFingerprint[record.Fingerprint] == nil {
@@ -63,7 +63,7 @@ func (m *machine) deleteVersion3Members(members []Member) {
 }
 
 // convertVersion3Flow returns the entry that is equivalent to a row of the flow table.
-func (s *Snapshot) convertVersion3Flow(row []byte) []byte {
+func (s *tableSnapshot) convertVersion3Flow(row []byte) []byte {
 	var flow Flow
 	s.decodeValue(row, &flow)
 	return flow.appendEntry(nil)

@@ -154,7 +154,7 @@ func (s *Snapshot) ListProvisionalNeighbors(buckets []model.Time, trace model.Tr
 }
 
 // IterateProvisionalTraces yields the members of the provisional groups.
-func (s *Snapshot) IterateProvisionalTraces(yield func(model.TraceKey) bool) {
+func (s *traceSnapshot) IterateProvisionalTraces(yield func(model.TraceKey) bool) {
 	s.scanRows(newKey(memberTable).addTime(provisionalOffset), newKey(memberTable).getEnd(),
 		func(rowKey, row *decoder) bool {
 			for trace := range s.iterateMemberRow(rowKey.readTime(), row, 0) {
