@@ -19,8 +19,8 @@ import (
 const (
 	maxPackageLineCount = 5000
 	maxTypeMethodCount  = 80
-	// exemptPackage exceeds both limits. It is one state machine, whose tables all add methods to Snapshot and machine.
-	exemptPackage = "internal/store/registry"
+	// lineLimitExemptPackage may exceed maxPackageLineCount, because it is one state machine.
+	lineLimitExemptPackage = "internal/store/registry"
 )
 
 func TestPackagesAndTypesStayWithinTheirSizeLimits(t *testing.T) {
@@ -28,7 +28,7 @@ func TestPackagesAndTypesStayWithinTheirSizeLimits(t *testing.T) {
 	lineCounts, methodCounts := map[string]int{}, map[string]int{}
 	countFile := func(name string, _ fs.DirEntry, err error) error {
 		directory := path.Dir(name)
-		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") || directory == exemptPackage {
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		source, err := fs.ReadFile(repository, name)
@@ -45,6 +45,7 @@ func TestPackagesAndTypesStayWithinTheirSizeLimits(t *testing.T) {
 		require.NoError(t, fs.WalkDir(repository, root, countFile))
 	}
 	require.NotEmpty(t, methodCounts)
+	delete(lineCounts, lineLimitExemptPackage)
 	for directory, lineCount := range lineCounts {
 		assert.LessOrEqual(t, lineCount, maxPackageLineCount, "lines of %s, without its tests", directory)
 	}

@@ -63,7 +63,7 @@ type candidateClaim struct {
 
 // countClaims adds the packed claims to the cache. It calls visit for the first claim of each flow, and for the later
 // ones that countsEntry.addExternalParent selects.
-func (m *machine) countClaims(
+func (m *reportMachine) countClaims(
 	intervalStart model.Time, claims []byte, visit func(member Member, isComplete, isWinner bool),
 ) Totals {
 	m.counts.mutex.Lock()
@@ -112,7 +112,7 @@ func (c *countsCache) addClaims(
 }
 
 // loadFoldedCounts adds the counts that the counts table has to the entries that candidates have created.
-func (m *machine) loadFoldedCounts(candidates []candidateClaim) {
+func (m *reportMachine) loadFoldedCounts(candidates []candidateClaim) {
 	flows := &m.counts.flows
 	var records []RecordKey
 	for _, claim := range candidates {

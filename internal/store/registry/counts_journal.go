@@ -60,7 +60,7 @@ func (c *countsCache) isFull(limit int) bool {
 		c.journalSize >= max(minFoldedSize, journalSizeFactor*min(c.flows.dirty.size, limit))
 }
 
-func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
+func (m *reportMachine) appendJournal(intervalStart model.Time, claims []byte) {
 	if len(claims) > 0 {
 		rowKey := newKey(journalTable).addInteger(m.counts.journalLength)
 		m.batch.SetParts(rowKey, key{}.addTime(intervalStart), claims)
@@ -69,7 +69,7 @@ func (m *machine) appendJournal(intervalStart model.Time, claims []byte) {
 	}
 }
 
-func (m *machine) replayJournal() {
+func (m *reportMachine) replayJournal() {
 	m.counts.mutex.Lock()
 	m.counts.flows, m.counts.foldCount = flowCounts{}, invalidFoldCount
 	m.counts.mutex.Unlock()
@@ -88,7 +88,7 @@ func (m *machine) replayJournal() {
 
 // foldJournal writes the dirty entries to the counts table, and empties the journal. The cache keeps the entries of the
 // open buckets, up to limit.
-func (m *machine) foldJournal(limit int) {
+func (m *reportMachine) foldJournal(limit int) {
 	if m.counts.journalLength > 0 {
 		m.writeDirtyCounts()
 		for index := range m.counts.journalLength {
@@ -114,7 +114,7 @@ type sortedEntry struct {
 	index       int32
 }
 
-func (m *machine) writeDirtyCounts() {
+func (m *reportMachine) writeDirtyCounts() {
 	entries, buckets := m.counts.flows.entries, map[model.Time][]sortedEntry{}
 	for index := range entries {
 		if record := &entries[index].record; entries[index].isDirty {
@@ -136,7 +136,7 @@ func (m *machine) writeDirtyCounts() {
 }
 
 // writeCounts stores the cached entries of order, which is by fingerprint, in the table id.
-func (m *machine) writeCounts(id tableID, order []sortedEntry) {
+func (m *reportMachine) writeCounts(id tableID, order []sortedEntry) {
 	addEntry := func(fingerprint, value []byte) { m.batch.Set(append(id.getRowPrefix(), fingerprint...), value) }
 	if m.State.FormatVersion == formatVersion {
 		builder := id.newBuilder(id.Bucket, m.takeTaskNumber(), m.batch.Set)

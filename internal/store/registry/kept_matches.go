@@ -77,13 +77,13 @@ func (s *Snapshot) readRuleCounts(rowKey key) (counts RuleCounts) {
 	return counts
 }
 
-func (m *machine) addRuleCounts(rowKey key, matchedCount uint64, keptCount int) {
+func (m *reportMachine) addRuleCounts(rowKey key, matchedCount uint64, keptCount int) {
 	counts := m.readRuleCounts(rowKey)
 	m.batch.Set(rowKey, appendVarints(nil, counts.Matched+matchedCount, counts.Kept+uint64(keptCount)))
 }
 
 // applyMatches enqueues the traces of groups that are within the limit of their rule, and counts the others.
-func (m *machine) applyMatches(groups []*ruleMatches) {
+func (m *reportMachine) applyMatches(groups []*ruleMatches) {
 	if len(groups) == 0 {
 		return
 	}

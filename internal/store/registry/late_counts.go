@@ -11,12 +11,12 @@ import (
 // the buckets in a week, so a query over a week reads about 64 rows for each service.
 const bucketsPerLatePeriod = 32
 
-func (m *machine) getLatePeriod(t model.Time) model.TimeRange {
+func (m *reportMachine) getLatePeriod(t model.Time) model.TimeRange {
 	length := bucketsPerLatePeriod * model.Time(m.settings.Bucket.Milliseconds())
 	return model.TimeRange{From: t - t%length, To: t - t%length + length}
 }
 
-func (m *machine) addLateCounts(bucket model.Time, counts []model.LateCount) {
+func (m *reportMachine) addLateCounts(bucket model.Time, counts []model.LateCount) {
 	if len(counts) == 0 {
 		return
 	}
@@ -33,7 +33,7 @@ func (m *machine) addLateCounts(bucket model.Time, counts []model.LateCount) {
 }
 
 // addToLateRows adds each of counts to the row of its service after prefix. It reads those rows with one iterator.
-func (m *machine) addToLateRows(prefix key, counts []model.LateCount) {
+func (m *reportMachine) addToLateRows(prefix key, counts []model.LateCount) {
 	sums, indexes := make([]model.LateCount, 0, len(counts)), make(map[string]int, len(counts))
 	for _, late := range counts {
 		if _, isRepeated := indexes[late.Service]; !isRepeated {

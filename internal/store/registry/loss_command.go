@@ -31,7 +31,7 @@ func (m shardMachine) BuildLossCommand() []byte {
 }
 
 // addLossyRange adds buckets to ShardState.LossyRanges, and drops the ranges that have expired.
-func (m *machine) addLossyRange(buckets model.TimeRange) {
+func (m *bucketMachine) addLossyRange(buckets model.TimeRange) {
 	isExpired := func(known model.TimeRange) bool { return known.To <= m.State.ExpiredBefore }
 	m.State.LossyRanges = slices.DeleteFunc(model.AddRange(m.State.LossyRanges, buckets), isExpired)
 	m.lossyBuckets = model.AddRange(m.lossyBuckets, buckets)

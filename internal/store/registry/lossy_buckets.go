@@ -11,7 +11,7 @@ import (
 const maxLossyRangeCount = 16
 
 // loadLossyBuckets derives m.lossyBuckets from the state and the rows.
-func (m *machine) loadLossyBuckets() {
+func (m *bucketMachine) loadLossyBuckets() {
 	m.lossyBuckets = m.State.LossyRanges
 	m.scanRows(newKey(bucketTable), newKey(bucketTable).addTime(math.MaxInt64), func(_, value *decoder) bool {
 		var summary BucketSummary
@@ -21,7 +21,7 @@ func (m *machine) loadLossyBuckets() {
 	})
 }
 
-func (m *machine) addLossyBucket(summary *BucketSummary) {
+func (m *bucketMachine) addLossyBucket(summary *BucketSummary) {
 	if summary.MayHaveLostSpans {
 		m.lossyBuckets = model.AddRange(m.lossyBuckets, m.settings.GetBucket(summary.Start))
 	}

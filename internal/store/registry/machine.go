@@ -15,22 +15,11 @@ import (
 )
 
 // machine is the consensus.StateMachine of one shard.
+//
+// It consists of layers, each of which embeds the previous one: rowMachine, bucketMachine, reportMachine and machine,
+// which dispatches commands, applies those that no layer does, and owns the state that is published to readers.
 type machine struct {
-	shard    model.Shard
-	settings model.Settings
-
-	// Snapshot and batch refer to the argument of the running call. State is ahead of its row until Flush.
-	Snapshot
-	batch *consensus.Batch
-
-	// cursors holds, for each partition, the time before which its reports are applied.
-	cursors         []model.Time
-	areCursorsDirty bool
-	dirtyBuckets    map[model.Time]*BucketSummary
-	counts          countsCache
-	traffic         counters.Store
-	// lossyBuckets covers the buckets with MayHaveLostSpans, and may include expired ones. Its array is never modified.
-	lossyBuckets []model.TimeRange
+	reportMachine
 
 	lastDecoded atomic.Pointer[decodedState]
 
@@ -41,11 +30,40 @@ type machine struct {
 	changed notify.Broadcast
 }
 
+// rowMachine writes rows, the manifests of segments, and the tasks of queues. It owns the batch and State.
+type rowMachine struct {
+	// shard and settings never change, so they are safe for concurrent use. Load rewrites Snapshot.settings.
+	shard    model.Shard
+	settings model.Settings
+
+	// Snapshot and batch refer to the argument of the running call. State is ahead of its row until Flush.
+	Snapshot
+	batch *consensus.Batch
+}
+
+// bucketMachine owns the summaries of buckets that Flush has yet to store, and the ranges of lossy buckets.
+type bucketMachine struct {
+	rowMachine
+	dirtyBuckets map[model.Time]*BucketSummary
+	// lossyBuckets covers the buckets with MayHaveLostSpans, and may include expired ones. Its array is never modified.
+	lossyBuckets []model.TimeRange
+}
+
+// reportMachine applies the reports of assemblers. It owns the cursors of partitions, the counts and the traffic.
+type reportMachine struct {
+	bucketMachine
+	// cursors holds, for each partition, the time before which its reports are applied.
+	cursors         []model.Time
+	areCursorsDirty bool
+	counts          countsCache
+	traffic         counters.Store
+}
+
 func newMachine(shard model.Shard, settings model.Settings) *machine {
-	return &machine{
-		shard: shard, settings: settings, dirtyBuckets: map[model.Time]*BucketSummary{},
-		published: newShardState(shard, settings.Origin),
-	}
+	m := &machine{published: newShardState(shard, settings.Origin)}
+	m.shard, m.settings = shard, settings
+	m.dirtyBuckets = map[model.Time]*BucketSummary{}
+	return m
 }
 
 // NewMachine implements consensus.MachineFactory.
@@ -177,7 +195,7 @@ func (m *machine) watchState() (ShardState, <-chan struct{}) {
 }
 
 // editBucket returns the summary of the bucket that begins at start. Flush stores it.
-func (m *machine) editBucket(start model.Time) *BucketSummary {
+func (m *bucketMachine) editBucket(start model.Time) *BucketSummary {
 	summary := m.dirtyBuckets[start]
 	if summary == nil {
 		summary = new(m.GetBucket(start))
@@ -193,7 +211,7 @@ func (s *rowSnapshot) GetBucket(start model.Time) BucketSummary {
 	return summary
 }
 
-func (m *machine) addTotals(bucket model.Time, totals Totals) {
+func (m *bucketMachine) addTotals(bucket model.Time, totals Totals) {
 	if (RecordKey{Bucket: bucket}).IsKept(m.settings) {
 		m.State.Totals.KeptCount += totals.CompleteCount + totals.IncompleteCount + totals.LinkedCount
 		return
@@ -203,13 +221,13 @@ func (m *machine) addTotals(bucket model.Time, totals Totals) {
 }
 
 // markLoss sets MayHaveLostSpans in the buckets that overlap starts.
-func (m *machine) markLoss(starts model.TimeRange) {
+func (m *bucketMachine) markLoss(starts model.TimeRange) {
 	for start := m.settings.GetBucket(starts.From).From; start < starts.To; start = start.Add(m.settings.Bucket) {
 		m.editBucket(start).MayHaveLostSpans = true
 	}
 }
 
 // deleteRows deletes the rows of t whose first key field is in times. It is for tables that are usually empty.
-func (m *machine) deleteRows(t table, times model.TimeRange) {
+func (m *rowMachine) deleteRows(t table, times model.TimeRange) {
 	m.batch.DeleteEach(newKey(t).addTime(times.From), newKey(t).addTime(times.To))
 }

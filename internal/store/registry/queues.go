@@ -157,25 +157,25 @@ func (s *Snapshot) IsActivated(header *Header) bool {
 }
 
 // enqueueTasks stores the members of template in tasks with new numbers.
-func (m *machine) enqueueTasks(template Task) {
+func (m *rowMachine) enqueueTasks(template Task) {
 	m.enqueuePackedTasks(template, appendMembers(nil, template.Members))
 }
 
 // enqueuePackedTasks is enqueueTasks for members that are a result of appendMembers.
-func (m *machine) enqueuePackedTasks(template Task, members []byte) {
+func (m *rowMachine) enqueuePackedTasks(template Task, members []byte) {
 	for chunk := range slices.Chunk(members, maxRowMembers*memberSize) {
 		template.ID.Number = m.takeTaskNumber()
 		m.putTask(template, chunk)
 	}
 }
 
-func (m *machine) takeTaskNumber() uint64 {
+func (m *rowMachine) takeTaskNumber() uint64 {
 	m.State.NextTaskNumber++
 	return m.State.NextTaskNumber - 1
 }
 
 // putTask stores task with the packed members in place of its own.
-func (m *machine) putTask(task Task, members []byte) {
+func (m *rowMachine) putTask(task Task, members []byte) {
 	value := key{byte(task.Action)}
 	if task.ID.Queue.isDeferred() {
 		value = value.addTime(task.Due)
@@ -187,7 +187,7 @@ func (m *machine) putTask(task Task, members []byte) {
 	m.State.QueueHeads[task.ID.Queue] = min(m.State.QueueHeads[task.ID.Queue], task.ID.Anchor)
 }
 
-func (m *machine) deleteTasks(ids []TaskID) {
+func (m *rowMachine) deleteTasks(ids []TaskID) {
 	var isChanged [queueCount]bool
 	for _, id := range ids {
 		m.batch.Delete(id.getKey())
@@ -207,7 +207,7 @@ func (m *machine) deleteTasks(ids []TaskID) {
 
 // activateTasks moves tasks from a queue of representatives to DirectLinks. It only deletes those that
 // are also in finished.
-func (m *machine) activateTasks(ids, finished []TaskID) {
+func (m *rowMachine) activateTasks(ids, finished []TaskID) {
 	for _, id := range ids {
 		if !m.hasRow(id.getKey()) {
 			continue

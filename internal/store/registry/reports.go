@@ -8,7 +8,7 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-func (m *machine) loadCursors() {
+func (m *reportMachine) loadCursors() {
 	m.cursors = slices.Repeat([]model.Time{m.State.Progress.Reported}, m.settings.PartitionCount)
 	row := decoder{data: m.getRow(newKey(partitionTable))}
 	for index := 0; index < len(m.cursors) && row.hasMore(); index++ {
@@ -17,14 +17,14 @@ func (m *machine) loadCursors() {
 	m.recordError(row.err)
 }
 
-func (m *machine) encodeCursors() (row []byte) {
+func (m *reportMachine) encodeCursors() (row []byte) {
 	for _, cursor := range m.cursors {
 		row = appendVarints(row, uint64(cursor-m.State.Progress.Reported))
 	}
 	return row
 }
 
-func (m *machine) applyReport(part reportPart) commandResult {
+func (m *reportMachine) applyReport(part reportPart) commandResult {
 	for _, partition := range part.Partitions {
 		if int(partition) >= len(m.cursors) {
 			return commandResult{Rejection: fmt.Sprintf("partition %d is not below %d", partition, len(m.cursors))}
@@ -52,7 +52,7 @@ func (m *machine) applyReport(part reportPart) commandResult {
 	return result
 }
 
-func (m *machine) updateReported(countsLimit int) {
+func (m *reportMachine) updateReported(countsLimit int) {
 	previous, reported := m.State.Progress.Reported, slices.Min(m.cursors)
 	m.State.Progress.Reported, m.areCursorsDirty = reported, true
 	if reported >= m.settings.GetBucket(previous).To || m.counts.isFull(countsLimit) {
@@ -64,7 +64,7 @@ func (m *machine) updateReported(countsLimit int) {
 
 // applyContent stages part or, if it is the last one, applies the report. numbers is the
 // reply to its traffic.
-func (m *machine) applyContent(part *reportPart) (numbers *model.TrafficNumbers, isApplied bool) {
+func (m *reportMachine) applyContent(part *reportPart) (numbers *model.TrafficNumbers, isApplied bool) {
 	getStagingKey := func(index int) key {
 		return newKey(stagingTable).addTime(part.Range.From).addInteger(part.Digest).addInteger(uint64(index))
 	}
@@ -103,7 +103,7 @@ func (m *machine) applyContent(part *reportPart) (numbers *model.TrafficNumbers,
 }
 
 // applyClaims counts the packed claims of one report, and enqueues those that are the first of their flow.
-func (m *machine) applyClaims(intervalStart model.Time, claims []byte) Totals {
+func (m *reportMachine) applyClaims(intervalStart model.Time, claims []byte) Totals {
 	var winners [IncompleteClaims + 1]key
 	checks := Task{ID: TaskID{Queue: IncompleteClaims, Anchor: intervalStart}, Action: CheckExternalParent}
 	totals := m.countClaims(intervalStart, claims, func(member Member, isComplete, isWinner bool) {

@@ -67,7 +67,7 @@ func (c *segmentChange) findReplaced(segments []segment.Segment) int {
 }
 
 // changeSegments applies change, unless a segment that it replaces has expired or been merged.
-func (m *machine) changeSegments(change segmentChange) {
+func (m *rowMachine) changeSegments(change segmentChange) {
 	segments, added, deleted := m.listSegments(change.Table), []segment.Segment{change.Added}, change.Replaced
 	if change.Added.EntryCount == 0 {
 		added = nil
@@ -82,14 +82,14 @@ func (m *machine) changeSegments(change segmentChange) {
 	}
 }
 
-func (m *machine) putManifest(id tableID, segments []segment.Segment) {
+func (m *rowMachine) putManifest(id tableID, segments []segment.Segment) {
 	m.tableCache.manifests[id] = segments
 	m.batch.Set(id.getKey(), codec.Encode(segments))
 	m.State.SegmentVersion++
 }
 
 // expireSegments deletes the segments, and the rows of unfinished merges, whose buckets have all expired.
-func (m *machine) expireSegments() {
+func (m *rowMachine) expireSegments() {
 	m.batch.DeleteRange(newKey(segmentTable), newKey(segmentTable).addTime(m.State.ExpiredBefore))
 	isExpired := func(s segment.Segment) bool { return getNewestBucket(s) < m.State.ExpiredBefore }
 	for _, t := range []table{flowTable, indexTable} {

@@ -27,7 +27,7 @@ var (
 )
 
 // trafficRows implements counters.Rows.
-type trafficRows struct{ *machine }
+type trafficRows struct{ *rowMachine }
 
 func (r trafficRows) GetEnd() uint64 { return r.State.TrafficRowEnd }
 
@@ -49,30 +49,30 @@ func (r trafficRows) ScanRows(visit func(row []byte)) {
 	})
 }
 
-func (m *machine) loadTraffic() { m.recordError(m.traffic.Load(trafficRows{m})) }
+func (m *reportMachine) loadTraffic() { m.recordError(m.traffic.Load(trafficRows{&m.rowMachine})) }
 
 // applyTraffic takes reportContent.Traffic, and returns nil if that is.
-func (m *machine) applyTraffic(part *reportPart, report *model.TrafficReport) *model.TrafficNumbers {
+func (m *reportMachine) applyTraffic(part *reportPart, report *model.TrafficReport) *model.TrafficNumbers {
 	if report == nil {
 		return nil
 	}
 	sizeLimit := min(max(trafficMemoryFactor*part.CountsLimit, minTrafficSize),
 		max(maxTotalTrafficSize/m.settings.ShardCount, maxSmallTrafficSize))
-	numbers, err := m.traffic.AddReport(trafficRows{m}, report, part.Range.From, sizeLimit)
+	numbers, err := m.traffic.AddReport(trafficRows{&m.rowMachine}, report, part.Range.From, sizeLimit)
 	m.recordError(err)
 	m.State.UnnamedFrom = m.traffic.GetUnnamedFrom()
 	return numbers
 }
 
-func (m *machine) nameTraffic(names counters.Names) commandResult {
-	m.recordError(m.traffic.AddNames(trafficRows{m}, &names))
+func (m *reportMachine) nameTraffic(names counters.Names) commandResult {
+	m.recordError(m.traffic.AddNames(trafficRows{&m.rowMachine}, &names))
 	m.State.UnnamedFrom = m.traffic.GetUnnamedFrom()
 	return commandResult{}
 }
 
 // compactTraffic takes the Progress.Reported before the command.
-func (m *machine) compactTraffic(previous model.Time) {
-	m.recordError(m.traffic.CompactRows(trafficRows{m}, previous, m.State.Progress.Reported))
+func (m *reportMachine) compactTraffic(previous model.Time) {
+	m.recordError(m.traffic.CompactRows(trafficRows{&m.rowMachine}, previous, m.State.Progress.Reported))
 }
 
 // ListUnnamedTraffic returns the traffic counters that wait for NameTraffic. It follows WaitUntil.

@@ -171,7 +171,7 @@ func (m *machine) applyLinks(version int, links *LinkUpdate, finished []TaskID, 
 	}
 }
 
-func (m *machine) putRows(data []byte) {
+func (m *rowMachine) putRows(data []byte) {
 	rows := decoder{data: data}
 	for rows.hasMore() {
 		keySize, valueSize := int(rows.readVarint()), int(rows.readVarint())
