@@ -298,4 +298,10 @@ With version 4 in that file, the seed passes with the same flips.
 | `3844defb`, with their changes | 1,373 | |
 | `c7935b38` | 714 | |
 | `8b46235b` | 978 | |
-| `eff71636`, while the run continued | 1,730 | 61005048 |
+| `eff71636` | 2,640 | 61005048, and the four below |
+
+| Seeds | Failure | Cause and fix |
+|---|---|---|
+| 61006224, 61006610 | A node panicked while it stopped after a disk error. | A goroutine outside the consensus service queued work while the service waited for its workers. `workqueue.Workers` starts none once they have ended. |
+| 61006300 | Pebble panicked in `reportCorruption`. | Its rewrite of a blob file passes no file to that function. **Open**, as "Damaged blob files". Verifying the file when the rewrite begins would hold Pebble's mutex. |
+| 61006730 | With one of three disks hung, a request through an agent took 2.65 s, against a limit of 1.5 s. | **Open**, not diagnosed, and without a test. |

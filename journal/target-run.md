@@ -81,3 +81,26 @@ The next step is fewer and cheaper reads: inflating a request's values is a thir
 
 **Question.** Holders now overlap their sparse reads. Do link groups keep up through a whole bucket, does the verifier agree, and what does the loss of a zone do to that load?
 A third fewer nodes must then hold the logs, so 72 three-core servers replace the 48, for their disks.
+
+The build was `7981ad8a`, with TLS, 32 shards, the default bucket and a lookback of 30 s. 44 eight-core clients began at a bucket's boundary and sent for 870 s. The hosts withheld 6% of the servers' CPU time on average.
+
+| Period | Spans/s | Nodes' cores | p50; p99 of a client's second: median, 90th percentile | Slowest request |
+|---|---|---|---|---|
+| The first bucket | 20 million | 49: 43 to 48 in its middle, and up to 78 while its flows were stored | 46; 155, 291 ms | 32 s |
+| The next 3 minutes | 20 million | 45 to 74 | 47; 164, 317 ms | 1.5 s |
+| 10 s after 24 servers were cut off and destroyed, the metadata leader among them | 20 million | 50 | 60; 471, 799 ms | 4.5 s |
+| The next 33 s | 20 million | 46 to 53 | 60; 416, 1,057 ms | 5.4 s |
+| The last minute | Falling to 7.6 million | 56 | 3.6; 22, 62 s | 73 s |
+
+- The 32 s and all 1,701 refusals of the first bucket were on one client, whose host withheld 39% of its CPU time. Three other clients had requests of 5 to 10 s.
+- The first bucket had 404,653 flows and 353,425 incomplete shapes. It was sealed when I looked, 106 s after its end, and the backlog suggests about 40 s.
+- **31 of 32 shards caught up with their links within 170 s.** The last one's leader had lost 53% of its CPU time, and kept the shard, because only assembly and representatives make a node slow.
+  Its backlog of 160 s kept every node's logs, so I drained it after 220 s, and the backlog was gone 30 s later. That is the known issue "Slow link leader". The four reduced shares that a cluster may have were taken too.
+- **The loss of the zone overloaded the survivors.** They were 40% idle before it, so that is above 55% of their capacity, and the second bucket's links were 130 s behind. The zone was marked down after 8 s.
+  The takeover left a fifth of the time idle, assembly lagged by 65 s, and pacing began. The retained logs then filled the 22 GiB budgets. The clients dropped 298 million spans, which left 2.5 million incomplete shapes.
+  Without load, the cluster had caught up and restored every copy 6 minutes after the fault.
+- **The verification did not finish.** All 44 clients read the first bucket. The second had 3.8 million records, and 23 clients' streams of it ended early, 22 with an aborted response. A node logs the cause only at debug level,
+  so I do not know it; some shards' leaders had lost 60% of their CPU time. My `--seal-timeout 4m` left no time for a retry. I returned the machines when 8 clients had checked their 816,186 records without a violation and 13 were still working.
+  Counts, coverage and traffic metrics need all ledgers, and were not checked.
+
+In a profile of all nodes in the bucket's middle, system calls took 17%, decoding frames 21% (zstd 8%), assembly 9%, extraction 9%, TLS 5% and applying reports 4%.

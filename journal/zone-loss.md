@@ -133,3 +133,14 @@ The simulation's schedule `faulty-holders` reproduces that with ten nodes.
 ### At half the density
 
 **Question.** Checkpoints are now fetched from evicted holders. With 24 nodes on each of 42 machines, does the cluster survive until the fault, and then lose the zone in time?
+
+The build was `f9e59f14`, with 2-minute buckets, a lookback of 60 s, and the same load. The nodes used 56 cores and 118 GB. The hosts withheld 35 to 52% of the CPU time of eight machines.
+
+| Time from the fault | Event |
+|---|---|
+| -40 to 0 s | About 17 nodes on three starved machines of another zone were marked down, and returned within about 20 s. Most of one machine of the zone that was then lost stayed down. Decisions continued. |
+| 0 | The metadata leader's zone, 336 nodes, was cut off. |
+| 20 s | It was marked down. No other node was, then or later. |
+| 35 to 50 s | The cluster refused all spans for assembly's lag, and the client dropped 3.5 million. The slowest request took 18.7 s. |
+
+The verifier found no violation in 161 million spans, 223,210 records and 310,303 traffic series. The last representative was stored 93 s after its bucket's end, and the slowest seal took 117 s.
