@@ -8,6 +8,10 @@ import (
 // cardPattern has the length and the issuers' prefixes of a card number.
 var cardPattern = regexp.MustCompile(`^(2[2-7]|3[013-9]|4\d|5[0-8]|6\d|8[126]|9[78])\d{11,17}$`)
 
+// trackSuffixPattern matches what follows the card number in a magnetic stripe's second track: the separator, the
+// expiry date, the service code, further digits and a padding letter.
+var trackSuffixPattern = regexp.MustCompile(`^d\d{7,}[a-f]?($|[^0-9a-f])`)
+
 // equalsApartFromMasking reports whether stored is expected, except that asterisks may replace a number that passes for
 // a card number. A generated ID or pod name that happens to have no letter can be one, which an agent then masks.
 func equalsApartFromMasking(stored, expected []byte) bool {
@@ -53,9 +57,10 @@ func mayBeCardNumber(text []byte) bool {
 }
 
 // isPartOfOtherNumber reports whether the text around a number makes it part of a longer one or of a hexadecimal ID,
-// which must stay unchanged.
+// which must stay unchanged unless it has the form of a track.
 func isPartOfOtherNumber(before, after []byte) bool {
 	const hexDigits = "0123456789abcdef"
 	isExtendedBefore := len(bytes.TrimRight(before, hexDigits)) < len(before) && !bytes.HasSuffix(before, []byte("cc"))
-	return isExtendedBefore || len(bytes.TrimLeft(after, hexDigits)) < len(after)
+	isExtendedAfter := len(bytes.TrimLeft(after, hexDigits)) < len(after) && !trackSuffixPattern.Match(after)
+	return isExtendedBefore || isExtendedAfter
 }

@@ -22,6 +22,10 @@ func TestNumberInsideAHexadecimalIDMayNotBeMasked(t *testing.T) {
 		{"txn_9****************", "txn_94111111111111111", false},
 		{"txn_****************9", "txn_41111111111111119", false},
 		{"txn_****************", "txn_1111111111111117", false},
+		{"*************d8470207148727579", "5715278700727d8470207148727579", true},
+		{"*************d847020e148727579", "5715278700727d847020e148727579", false},
+		{"*************d847020714872ab79", "5715278700727d847020714872ab79", false},
+		{"a*************d8470207148727579", "a5715278700727d8470207148727579", false},
 	} {
 		assert.Equal(t, test.isEqual, equalsApartFromMasking([]byte(test.stored), []byte(test.expected)), test.stored)
 	}
