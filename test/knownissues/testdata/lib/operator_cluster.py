@@ -160,7 +160,11 @@ class Node:
     def declare_emptied_nodes_lost(self) -> None:
         # A later request can name further shards, whose nodes had not joined yet.
         while node_ids := wait_until(self.find_emptied_nodes, 20, "a remedy", is_required=False):
-            log_message("declare-lost:", self.require_command("node", "declare-lost", *node_ids))
+            code, output = self.run_command("node", "declare-lost", *node_ids)
+            log_message("declare-lost:", output)
+            # A group can recover between the two requests. Its nodes are then refused, and leave the remedy.
+            if code != 0 and not wait_until(lambda: self.find_emptied_nodes() != node_ids, 5, "another remedy", is_required=False):
+                raise HarnessError(f"declare-lost of {node_ids} returned {code}: {output}\n{self.describe_status()}")
 
     def wait_until_sealed(self, time_ms: float | None = None, timeout: float = 130, is_required: bool = True) -> Any:
         time_ms = time_ms or time.time() * 1000
