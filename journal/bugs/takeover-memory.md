@@ -15,3 +15,9 @@ The script now peaks at 124 of 128, 144 of 160, 168 of 200, 226 of 256 and 288 o
 
 **Cost.** Three nodes refuse spans when assembly has a third of the budget instead of half, and a node that is the only standby of another at a quarter.
 Large clusters lose little. A budget of 256 MiB holds 18% fewer open traces than with half of it, and one of up to 190 MiB half as many.
+
+## Open again at 160 MiB
+
+With five runs at once on about 14 cores, the unchanged script peaked at 156 to 179 MiB, and exceeded its budget in two. `19740555` peaked at 151 to 166 MiB, and exceeded it in three.
+The runtime's limit of 120 MiB and the [executable's pages](executable-in-a-small-budget.md) leave no room for a collection that is late. So the script now belongs to the known issue "Small budgets", as intermittent.
+A smaller share for assembly was not tried: it would make every small node refuse spans sooner.
