@@ -2,14 +2,15 @@
 
 The first two tables cover format version 6. Each link names the record of a model that did not write the code. Those runs had at most eleven nodes on one busy machine, at low rates, and
 each record names its commits. The soak, the runs with SDKs and the history with the default settings are in [one record](checks/soak-and-features.md).
+The [final histories](checks/final-histories.md) followed the last fix, on 74e77469 and b3130f5a.
 
 ## The five promises
 
 | Promise | Checked by | Nobody checked on real processes |
 |---|---|---|
-| P1: acknowledged spans survive, and overload only refuses | [Histories](checks/histories.md), [those of the new data path](checks/histories-of-the-new-data-path.md), [the agent](checks/agent.md), the soak | The fsync itself, which needs a power loss; sustained overload |
+| P1: acknowledged spans survive, and overload only refuses | [Histories](checks/histories.md), [those of the new data path](checks/histories-of-the-new-data-path.md), [the agent](checks/agent.md), the soak, the [final histories](checks/final-histories.md) through agents | The fsync itself, which needs a power loss; sustained overload |
 | P2: a representative within 2 minutes | The same histories, for a node or a zone; the soak; the default settings | The deadline at the target's rate, which [the developers' run](target-run.md) did not reach |
-| P3: one representative, which never changes | The same, also under four faults at once and [through upgrades](checks/upgrades-and-restores.md) | |
+| P3: one representative, which never changes | The same, also under four faults at once and [through upgrades](checks/upgrades-and-restores.md), with the final one from 43a59d3 and its rollback | |
 | P4: whole traces and groups | The same, with unusual spans, traces of 270,000 spans and groups of 2,500; SDKs | Groups at the default limits |
 | P5: late spans are counted and kept apart | The same; [reads of late spans](checks/traffic-and-archive.md) | Exact counts through agents under faults, which are ranges |
 
@@ -18,19 +19,19 @@ each record names its commits. The soak, the runs with SDKs and the history with
 | Section | Checked by | Nobody checked independently |
 |---|---|---|
 | The user and the load | Only the developers' [runs on real machines](../docs/scale.md), which missed the target | All of it |
-| Promises: old and empty disks, zones, `declare-lost`, 503 | [Histories](checks/histories.md), [restores](checks/upgrades-and-restores.md), the soak | Slow disks under the logs, relays, over eleven nodes |
+| Promises: old and empty disks, zones, `declare-lost`, 503 | [Histories](checks/histories.md), [restores](checks/upgrades-and-restores.md), the soak, the final histories | Slow disks under the logs, relays, over eleven nodes |
 | Creating and restoring a cluster | [Restores](checks/upgrades-and-restores.md), [the manual](checks/manual.md) | Helm; with credentials beyond the manual's commands |
 | Settings | [Identity settings](checks/subsets.md), [their changes](checks/keeping-and-search.md), [the manual](checks/manual.md), the default settings | The notice of missing tag keys |
 | Time | [Histories](checks/histories.md), with faulty clocks | Clock faults on a network with latency |
 | Flow identity | [Subsets](checks/subsets.md), [unusual spans](checks/histories-of-the-new-data-path.md) | |
-| New flows and torn traces | [Subsets](checks/subsets.md), [large flows](checks/keeping-and-search.md), [upgrades](checks/upgrades-and-restores.md) | The shipped alert; an outage of the metadata |
-| Link groups | [Limits and windows](checks/histories.md); links into the archive by SDKs and the soak | Targets that are hours old; the ten minutes under load |
+| New flows and torn traces | [Subsets](checks/subsets.md), [large flows](checks/keeping-and-search.md), [upgrades](checks/upgrades-and-restores.md), the final histories | The shipped alert; an outage of the metadata |
+| Link groups | [Limits and windows](checks/histories.md); links into the archive by SDKs and the soak; the final histories | Targets that are hours old; the ten minutes under load |
 | Ingest | [Protocols](checks/protocols.md), [limits and bad input](checks/agent.md), TLS and JSON by SDKs | The Java and .NET SDKs, Envoy |
-| The agent | [The agent](checks/agent.md), [protocols](checks/protocols.md), the spool by SDKs, partitions and memory by the soak | DNS, slow links, the unit, the DaemonSet, an upgrade with a spool |
+| The agent | [The agent](checks/agent.md), [protocols](checks/protocols.md), the spool by SDKs, partitions and memory by the soak, the final histories | DNS, slow links, the unit, the DaemonSet, an upgrade with a spool |
 | Filters | [Random filters](checks/keeping-and-search.md); [Tempo's source](checks/soak-and-features.md#specifications-and-sources), from which the precedence of `&&` differs | |
-| Repeats on demand | [Recovery](checks/subsets.md), [rules, pins and search](checks/keeping-and-search.md), [a directory](checks/traffic-and-archive.md), S3 by SDKs, the soak | Every figure of speed and cost; a full store; Amazon S3; Grafana |
-| Traffic metrics | [Traffic](checks/traffic-and-archive.md), the soak, [`changes`](checks/keeping-and-search.md) | The expiry of idle series; the alerts |
-| Personal data | [Masking in the agent](checks/agent.md); masking in the nodes, and erasure, by SDKs | The audit log; `--mask-exempt-keys` on the nodes; erasure with a restore or `declare-lost` |
+| Repeats on demand | [Recovery](checks/subsets.md), [rules, pins and search](checks/keeping-and-search.md), [a directory](checks/traffic-and-archive.md), S3 by SDKs, the soak, the final histories | Every figure of speed and cost; a full store; Amazon S3; Grafana |
+| Traffic metrics | [Traffic](checks/traffic-and-archive.md), the soak, [`changes`](checks/keeping-and-search.md), the final histories | The expiry of idle series; the alerts |
+| Personal data | [Masking in the agent](checks/agent.md); masking in the nodes, and erasure, by SDKs; both across `declare-lost` by the final histories | The audit log; `--mask-exempt-keys` on the nodes; erasure with a restore |
 | Commands | [The manual](checks/manual.md) | The default ports |
 | Read API | The reads of all histories; [pages and filters](checks/keeping-and-search.md) | The estimates of `/services` |
 
