@@ -163,7 +163,9 @@ class Node:
             code, output = self.run_command("node", "declare-lost", *node_ids)
             log_message("declare-lost:", output)
             # A group can recover between the two requests. Its nodes are then refused, and leave the remedy.
-            if code != 0 and not wait_until(lambda: self.find_emptied_nodes() != node_ids, 5, "another remedy", is_required=False):
+            has_recovered = "is running" in output and wait_until(
+                lambda: self.find_emptied_nodes() != node_ids, 5, "another remedy", is_required=False)
+            if code != 0 and not has_recovered:
                 raise HarnessError(f"declare-lost of {node_ids} returned {code}: {output}\n{self.describe_status()}")
 
     def wait_until_sealed(self, time_ms: float | None = None, timeout: float = 130, is_required: bool = True) -> Any:
