@@ -52,6 +52,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [security.md](security.md) | Node identity, rights, reloading and the cost of TLS |
 | [benchmarking.md](benchmarking.md) | Running clusters side by side, tuning the peers, and the cost of the read features |
 | [first-release-benchmarks.md](first-release-benchmarks.md) | The first release against the baseline and the tail samplers |
+| [earlier-benchmarks.md](earlier-benchmarks.md) | Reads, failover and overload of earlier builds, and the details of the latest runs |
 | [verifier.md](verifier.md) | Exact verification without memory for each trace |
 | [web-page.md](web-page.md) | How the web page avoids false statements at long buckets |
 | [simulation.md](simulation.md) | The deterministic simulation and the bugs that it found |

@@ -67,7 +67,7 @@ Percent of the process:
 Refusing is now cheap. The loss is torn traces: about 140,000 shapes a bucket instead of 8,000.
 
 ## Results
-[benchmarks.md](../docs/benchmarks.md#overload) has the six final runs. They had the lag limit of 120 s, but stayed below 40 s. Their
+[earlier-benchmarks.md](earlier-benchmarks.md#overload) has the six final runs. They had the lag limit of 120 s, but stayed below 40 s. Their
 closed loops lasted 60 s and left 23, 27 and 16% of the cores idle. In the third Collector run one machine had up to 35% of steal
 time, and capacity was not measured again. Earlier builds, all verified without a violation except where noted:
 

@@ -118,7 +118,7 @@ first. Both serve the replay of the open windows as well.
 
 ## A second pass
 
-The set-up and the final figures are in [benchmarks.md](../docs/benchmarks.md#one-failed-node). The first release ran on five other
+The set-up and the final figures are in [earlier-benchmarks.md](earlier-benchmarks.md#one-failed-node). The first release ran on five other
 machines, overlapping in time with the diagnostic runs and not with the last one. At peak, the network tunnel, the kernel and the
 host take half of each core.
 

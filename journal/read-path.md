@@ -70,7 +70,7 @@ and the cardinality page.
 ## The misses
 
 Old and new ran alternately on one store, three times each, with a restart before each run, at a load average of 41
-to 91. Server CPU is the steadier figure. Changes in one row were measured together. docs/benchmarks.md has all
+to 91. Server CPU is the steadier figure. Changes in one row were measured together. earlier-benchmarks.md has all
 current figures.
 
 | Query | Change | Median ms before; after | Server CPU ms before; after |

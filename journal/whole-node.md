@@ -82,7 +82,7 @@ one without the changes, which timed out, and two with them. Those two had 30 to
 
 ## Against the third release
 
-[docs/benchmarks.md](../docs/benchmarks.md#throughput) has three alternating runs of `43a59d3` and `5fd7e6d`. No run had a violation. With little interference,
+[earlier-benchmarks.md](earlier-benchmarks.md#throughput-of-5fd7e6d) has three alternating runs of `43a59d3` and `5fd7e6d`. No run had a violation. With little interference,
 the p99 through agents was 75 to 83 ms, against 148 and 255 ms. The peak RSS at 600,000 spans/s was 1,680 to 1,710 MB, against 1,520 to 1,590.
 
 **The first run of `5fd7e6d` collapsed, and the cause is not known.** The host withheld 203 CPU-seconds. The agents' load with 512 spans was refused as overload, had a p99 of 30 s,
