@@ -26,5 +26,5 @@ unknown fields are searched as bytes. It copies the request as it goes, from the
 
 A number that touches only hexadecimal letters equals an ID and is kept, except after `cc` or `acc`. The tracks of
 a magnetic stripe are recognized by their `^` or their expiry date. So a hexadecimal ID such as `5715278700727d8470…` is masked, which happened to 2 of 15 million generated traces.
-That explains, by its rate and its three violations, one verified benchmark whose details were lost. The verifier now accepts that form. Requiring a valid month would spare seven of eight such IDs,
+That probably explains [one](earlier-benchmarks.md#a-run-with-violations) verified benchmark whose details were lost. The verifier now accepts that form. Requiring a valid month would spare seven of eight such IDs,
 but leave a card number with a mistyped date unmasked. Encoded text, such as Base64 or UTF-16, is not searched.

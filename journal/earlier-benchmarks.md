@@ -15,6 +15,9 @@ bench --agents --rate 300000 --flows 20000 --window 5s --bucket 20s --lookback 4
 Only a summary was kept, so the seed and the messages are lost. The verifier reports P1 for a wrong count of traces, and for a record with spans that were refused or never sent.
 Whether the product or the verifier was wrong is not known. The other two runs of this load had no violation, nor had 12 of `feature_costs.sh` or 15 of `all_loads.sh` through agents, which use TLS and the Collector's encoding.
 
+Nine repetitions with random pauses had no violation. Masking 15 million generated traces then found two with [an ID in the form of a magnetic stripe](card-masking.md#what-cannot-be-decided), which the verifier rejected.
+That is about one run in a hundred. By reading, such a record gives three violations: its content (P4), its flow without a valid record, and the sum of the counts (P1). Without the seed, this remains an inference.
+
 ## Each run's memory and latency
 
 These belong to [the throughput table](../docs/benchmarks.md#throughput). The host withheld 3, 4 and 19 CPU-seconds from the runs of `43a59d3`, and 4, 9 and 4 from those of `74e7746`.

@@ -9,7 +9,7 @@ The [final histories](checks/final-histories.md) followed the last fix, on 74e77
 | Promise | Checked by | Nobody checked on real processes |
 |---|---|---|
 | P1: acknowledged spans survive, and overload only refuses | [Histories](checks/histories.md), [those of the new data path](checks/histories-of-the-new-data-path.md), [the agent](checks/agent.md), the soak, the [final histories](checks/final-histories.md) through agents | The fsync itself, which needs a power loss; sustained overload |
-| P2: a representative within 2 minutes | The same histories, for a node or a zone; the soak; the default settings | The deadline at the target's rate, which [the developers' run](target-run.md) did not reach |
+| P2: a representative within 2 minutes | The same histories, for a node or a zone; the soak; the default settings | The deadline at the target's rate, which only [the developers' run](target-run.md#the-fifth-run) covers |
 | P3: one representative, which never changes | The same, also under four faults at once and [through upgrades](checks/upgrades-and-restores.md), with the final one from 43a59d3 and its rollback | |
 | P4: whole traces and groups | The same, with unusual spans, traces of 270,000 spans and groups of 2,500; SDKs | Groups at the default limits |
 | P5: late spans are counted and kept apart | The same; [reads of late spans](checks/traffic-and-archive.md) | Exact counts through agents under faults, which are ranges |

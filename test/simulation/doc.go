@@ -26,8 +26,8 @@
 //   - After the faults, every member answers a read. Within 2 minutes each, every bucket is sealed, status returns to
 //     ok, clocks agree within 100 ms, and all stream files are released.
 //
-// An overload run fails if clients that try once or every second miss the targets of docs/benchmarks.md, if fewer than
-// 85% of the flows are whole, or if the throughput is below 80% of the capacity (70% with a long backoff).
+// An overload run fails if clients that try once or every second miss the targets of journal/earlier-benchmarks.md, if
+// fewer than 85% of the flows are whole, or if the throughput is below 80% of the capacity (70% with a long backoff).
 //
 // # Build
 //
