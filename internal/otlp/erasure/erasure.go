@@ -9,7 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/otlp/stored"
@@ -25,42 +25,49 @@ var errDecided = errors.New("the remaining parts do not matter")
 // Set holds erasures in the form that selects traces. It is immutable. A nil pointer selects none.
 type Set struct {
 	// times has the Time of the latest erasure of each ID.
-	times  map[model.TraceID]model.Time
-	groups []filterGroup
+	times map[model.TraceID]model.Time
+	// filterTimes has the ascending Time of each of filters, and parsed has them by their text.
+	filters     *filter.Index
+	filterTimes []model.Time
+	parsed      map[string]*filter.Filter
 	// latestTime and latestFilterTime are the highest Time of any erasure, and of one with a filter.
 	latestTime, latestFilterTime model.Time
 }
 
-// filterGroup has up to filter.MaxSetSize filters, in ascending order of their times.
-type filterGroup struct {
-	filters *filter.Set
-	times   []model.Time
-}
-
 // NewSet takes erasures in ascending order of Time. It returns nil if there are none.
-func NewSet(erasures []*model.Erasure) *Set {
+func NewSet(erasures []*model.Erasure) *Set { return buildSet(erasures, nil) }
+
+// buildSet is NewSet that parses only the filters whose texts are not in known.
+func buildSet(erasures []*model.Erasure, known map[string]*filter.Filter) *Set {
 	if len(erasures) == 0 {
 		return nil
 	}
 	s := &Set{times: map[model.TraceID]model.Time{}, latestTime: erasures[len(erasures)-1].Time}
 	var filters []*filter.Filter
-	var times []model.Time
+	s.parsed = map[string]*filter.Filter{}
 	for _, e := range erasures {
 		for _, id := range e.TraceIDs {
 			s.times[id] = e.Time
 		}
 		if e.Filter != "" {
-			parsed, err := filter.ParseConcealed(e.Filter)
-			if err != nil {
-				panic(fmt.Sprintf("the filter of erasure %d is no result of filter.Conceal: %v", e.Number, err))
+			s.parsed[e.Filter] = known[e.Filter]
+			if known[e.Filter] == nil {
+				s.parsed[e.Filter] = parseFilter(e)
 			}
-			filters, times, s.latestFilterTime = append(filters, parsed), append(times, e.Time), e.Time
+			filters, s.filterTimes = append(filters, s.parsed[e.Filter]), append(s.filterTimes, e.Time)
+			s.latestFilterTime = e.Time
 		}
 	}
-	for chunk := range slices.Chunk(filters, filter.MaxSetSize) {
-		s.groups, times = append(s.groups, filterGroup{filter.NewSet(chunk...), times[:len(chunk)]}), times[len(chunk):]
-	}
+	s.filters = filter.NewIndex(filters)
 	return s
+}
+
+func parseFilter(e *model.Erasure) *filter.Filter {
+	parsed, err := filter.ParseConcealed(e.Filter)
+	if err != nil {
+		panic(fmt.Sprintf("the filter of erasure %d is no result of filter.Conceal: %v", e.Number, err))
+	}
+	return parsed
 }
 
 // MaySelect is false if no trace that opened at start is erased.
@@ -77,10 +84,8 @@ func (s *Set) SelectsPart(start model.Time, part []byte) bool {
 	}
 	var id model.TraceID
 	copy(id[:], wire.FindLastValue(spans.GetSpan(), wire.TagTraceID))
-	return start < s.times[id] || slices.ContainsFunc(s.groups, func(group filterGroup) bool {
-		earlierCount, _ := slices.BinarySearch(group.times, start+1)
-		return earlierCount < len(group.times) && group.filters.MatchTraces(part)>>earlierCount != 0
-	})
+	earlierCount, _ := slices.BinarySearch(s.filterTimes, start+1)
+	return start < s.times[id] || s.filters.HasMatch(part, earlierCount)
 }
 
 // SelectsTrace reports whether trace, which opened at start, is erased.
@@ -114,9 +119,8 @@ func (s *Set) FilterTrace(start model.Time, trace stored.Trace) stored.Trace {
 }
 
 // Cache holds the last Set that it has built. The zero value is empty. It is safe for concurrent use.
-type Cache struct{ last atomic.Pointer[cachedSet] }
-
-type cachedSet struct {
+type Cache struct {
+	mutex       sync.Mutex
 	erasures    *model.Erasures
 	afterNumber uint64
 	set         *Set
@@ -127,11 +131,16 @@ func (c *Cache) GetSet(erasures *model.Erasures, afterNumber uint64) *Set {
 	if erasures.GetLastNumber() <= afterNumber {
 		return nil
 	}
-	last := c.last.Load()
-	if last == nil || last.erasures != erasures || last.afterNumber != afterNumber {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.erasures != erasures || c.afterNumber != afterNumber {
+		var known map[string]*filter.Filter
+		if c.set != nil {
+			known = c.set.parsed
+		}
 		isEarlier := func(e *model.Erasure) bool { return e.Number <= afterNumber }
-		last = &cachedSet{erasures, afterNumber, NewSet(slices.DeleteFunc(slices.Clone(erasures.List), isEarlier))}
-		c.last.Store(last)
+		c.set = buildSet(slices.DeleteFunc(slices.Clone(erasures.List), isEarlier), known)
+		c.erasures, c.afterNumber = erasures, afterNumber
 	}
-	return last.set
+	return c.set
 }
