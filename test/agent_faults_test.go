@@ -176,9 +176,9 @@ func TestSpoolLosesNothingThroughRepeatedKillsAndAStopOfTheCluster(t *testing.T)
 	require.Greater(t, spooledCount, 100)
 }
 
-func TestTrafficThroughAgentsSurvivesAnUpgradeFromThePreviousRelease(t *testing.T) {
+func TestTrafficThroughAgentsSurvivesAnUpgradeFromVersion5(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Executable: harness.PreviousRelease.BuildBinary(t), IsCPUIntensive: true})
+	cluster := harness.Start(t, harness.Options{Executable: harness.Version5Release.BuildBinary(t), IsCPUIntensive: true})
 	// These nodes name no others.
 	var endpoints []string
 	for _, node := range cluster.Nodes {

@@ -16,7 +16,7 @@ import (
 func TestWaitingLinksSurviveARollingUpgradeAndItsRollback(t *testing.T) {
 	t.Parallel()
 	const targetCount = 64 // Every shard has some.
-	oldBinary, newBinary := harness.PreviousRelease.BuildBinary(t), harness.GetBinary(t)
+	oldBinary, newBinary := harness.Version5Release.BuildBinary(t), harness.GetBinary(t)
 	g := startLinkGraph(t, harness.Options{Executable: oldBinary, Lookback: 2 * time.Second})
 	u := &upgrade{t: t, Cluster: g.Cluster}
 	var targets []harness.Span

@@ -39,7 +39,10 @@ type rowComparison struct {
 // change of leader otherwise gives one release a state that it misreads.
 func TestReleasesWriteEqualRegistryRows(t *testing.T) {
 	t.Parallel()
-	release := harness.PreviousRelease
+	runForRollingReleases(t, compareRegistryRows)
+}
+
+func compareRegistryRows(t *testing.T, release harness.Release) {
 	backend := httptest.NewServer(&exportBackend{deliveries: map[model.TraceID][]map[string]any{}})
 	t.Cleanup(backend.Close)
 	c := &rowComparison{random: rand.New(rand.NewPCG(1, 1)), comparedTables: map[byte]bool{}}

@@ -15,7 +15,7 @@ import (
 
 func TestStatusNamesTheDefaultTagKeysThatAnUpgradedClusterLacks(t *testing.T) {
 	t.Parallel()
-	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: harness.PreviousRelease.BuildBinary(t)})}
+	u := &upgrade{t: t, Cluster: harness.Start(t, harness.Options{Executable: harness.Version5Release.BuildBinary(t)})}
 	u.migrateCluster()
 	address := u.Nodes[0].API
 	status := harness.RunCommand(t, "status", "--api", address)

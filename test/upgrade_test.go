@@ -32,9 +32,22 @@ type upgrade struct {
 	checkedBuckets []time.Time
 }
 
-func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
+// runForRollingReleases runs test in parallel for each release that can share a cluster with this build.
+func runForRollingReleases(t *testing.T, test func(*testing.T, harness.Release)) {
+	for _, release := range harness.RollingReleases {
+		t.Run(release.Commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
+func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	release := harness.PreviousRelease
+	runForRollingReleases(t, checkRollingUpgrade)
+}
+
+func checkRollingUpgrade(t *testing.T, release harness.Release) {
 	u := startUpgrade(t, release)
 	oldBinary, newBinary := u.Nodes[0].Argv[0], harness.GetBinary(t)
 	u.checkNewBucket()
@@ -56,7 +69,7 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	u.Nodes[2].Stop()
 	u.WaitUntilSealed(u.load.WaitForAcknowledgements(u.Nodes[0], u.Nodes[1]))
 	u.requireFormatVersion(release.FormatVersion)
-	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 6: node-2.")
+	require.Contains(t, harness.RunCommand(t, "status", "--api", u.Nodes[0].API), "announce version 7: node-2.")
 
 	expected := u.readCheckedRecords()
 	u.replaceBinary(u.Nodes[2], newBinary)
@@ -77,9 +90,10 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	node := u.Nodes[2]
 	node.Stop()
 	node.Argv[0] = oldBinary
-	u.requireExit(node, "the data directory has format version 6")
+	u.requireExit(node, "the data directory has format version 7")
 	node.WipeDisk()
-	u.requireExit(node, "the cluster has format version 6, but this build supports versions up to 5")
+	u.requireExit(node,
+		fmt.Sprint("the cluster has format version 7, but this build supports versions up to ", release.FormatVersion))
 	u.replaceBinary(node, newBinary)
 }
 

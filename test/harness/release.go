@@ -16,11 +16,16 @@ type Release struct {
 	FormatVersion model.FormatVersion
 }
 
-// PreviousRelease is the release from which a cluster can be upgraded one node at a time.
-var PreviousRelease = Release{"43a59d3", model.FormatVersion5}
+// The releases from which a cluster can be upgraded one node at a time.
+var (
+	Version5Release = Release{"43a59d3", model.FormatVersion5}
+	PreviousRelease = Release{"b00fde79", model.FormatVersion6}
+	RollingReleases = []Release{Version5Release, PreviousRelease}
+)
 
 // Releases lists the releases whose data directories this build opens, oldest first.
-var Releases = []Release{{"6669f42", model.FormatVersion3}, {"9eec188", model.FormatVersion4}, PreviousRelease}
+var Releases = append([]Release{{"6669f42", model.FormatVersion3}, {"9eec188", model.FormatVersion4}},
+	RollingReleases...)
 
 // BuildBinary returns the path of the release's binary. It skips t if the Git history lacks the commit, as in a source
 // archive or a shallow clone.

@@ -17,7 +17,8 @@ func (c *Controller) getAnnouncedFormat(state *state.State, member *state.Member
 
 // raiseFormatVersion sets state.FormatVersion to the latest version that every member reads.
 func (c *Controller) raiseFormatVersion(state *state.State) {
-	if state.FormatVersion != model.FormatVersion5 || len(state.Members) == 0 {
+	if !state.AllowsFormat(model.FormatVersion5) || state.AllowsFormat(model.LatestFormatVersion) ||
+		len(state.Members) == 0 {
 		return
 	}
 	common := model.LatestFormatVersion
@@ -32,8 +33,10 @@ func (c *Controller) raiseFormatVersion(state *state.State) {
 
 // setFormatVersion raises the version of state, which must be a clone.
 func setFormatVersion(state *state.State, version model.FormatVersion) {
+	if !state.AllowsFormat(model.FormatVersion6) {
+		state.Version6From = state.Settings.GetEpochStart(state.Frontier + 1)
+	}
 	state.FormatVersion = version
-	state.Version6From = state.Settings.GetEpochStart(state.Frontier + 1)
 }
 
 // upgradeIdentity schedules a copy of the latest identity rules if the format version labels spans differently.

@@ -41,6 +41,23 @@ func TestFormatVersionRisesOnceEveryMemberHasAnnouncedIt(t *testing.T) {
 	loop.requireRejection(Operation{Register: previousRelease}, "supports versions up to 5")
 }
 
+func TestRaiseFromVersion6KeepsItsStart(t *testing.T) {
+	loop := startMixedLoop(t)
+	loop.editHeartbeat = func(request *Heartbeat) bool {
+		request.LatestFormat = model.FormatVersion6
+		return true
+	}
+	loop.runSteps(3)
+	require.Equal(t, model.FormatVersion6, loop.state.FormatVersion)
+	expectedStart := loop.state.Version6From
+	loop.commitChange(func(next *state.State) { next.Frontier += 10 })
+
+	loop.editHeartbeat = nil
+	loop.runSteps(3)
+	require.Equal(t, model.FormatVersion7, loop.state.FormatVersion)
+	require.Equal(t, expectedStart, loop.state.Version6From)
+}
+
 func TestFormatVersionWaitsForMemberThatIsDown(t *testing.T) {
 	loop := startMixedLoop(t)
 	announceVersion5 := loop.editHeartbeat

@@ -42,5 +42,5 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	encoded := state.EncodeSnapshot(statetest.NewState(t, 3))
 	encoded[0]++
 	_, err := state.ApplyDeltas(&state.State{}, encoded)
-	require.ErrorContains(t, err, "unsupported metadata format version 7")
+	require.ErrorContains(t, err, "unsupported metadata format version 8")
 }

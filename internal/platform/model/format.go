@@ -9,7 +9,8 @@ const (
 	FormatVersion4 FormatVersion = 4
 	FormatVersion5 FormatVersion = 5
 	FormatVersion6 FormatVersion = 6
+	FormatVersion7 FormatVersion = 7
 
 	OldestFormatVersion = FormatVersion3
-	LatestFormatVersion = FormatVersion6
+	LatestFormatVersion = FormatVersion7
 )
