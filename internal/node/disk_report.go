@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/admin"
 	"flowdedup/internal/stream/epochlog"
@@ -20,10 +23,8 @@ func (n *Node) getDiskReport() (report *admin.DiskReport, err error) {
 		return nil, err
 	}
 	listNames := func(directory string) []string {
-		names, listError := n.Host.Disk.List(directory)
-		if !errors.Is(listError, fs.ErrNotExist) {
-			err = errors.Join(err, listError)
-		}
+		names, listError := listDurably(n.Host.Disk, directory)
+		err = errors.Join(err, listError)
 		return names
 	}
 	report = &admin.DiskReport{OldestLogs: map[string]model.Time{}}
@@ -31,7 +32,7 @@ func (n *Node) getDiskReport() (report *admin.DiskReport, err error) {
 	settings := n.metadata.GetState().Settings
 	for _, directory := range []string{n.getPath("streams"), n.getPath("retained"), n.getPath("orphans")} {
 		for _, name := range listNames(directory) {
-			if file, isValid := epochlog.ParseFileName(name); isValid && file.Kind == epochlog.LogFile {
+			if file, isValid := epochlog.ParseFileName(name); isValid && file.MayHaveSpans() {
 				start := settings.GetEpochStart(file.Epoch)
 				report.OldestLogs[directory] = min(start, cmp.Or(report.OldestLogs[directory], start))
 			}
@@ -45,4 +46,13 @@ func (n *Node) getDiskReport() (report *admin.DiskReport, err error) {
 		}
 	}
 	return report, err
+}
+
+// listDurably returns the names in directory, which may be absent. No power loss brings back a file that they lack.
+func listDurably(disk vfs.FS, directory string) ([]string, error) {
+	names, err := disk.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, host.SyncDirectory(disk, disk.PathDir(directory))
+	}
+	return names, errors.Join(err, host.SyncDirectory(disk, directory))
 }

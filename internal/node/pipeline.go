@@ -148,7 +148,7 @@ func (p *pipeline) startStreams() error {
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
 		Transport: n.transport, ReadBatcher: p.batcher,
-		CheckCopySpace: p.disk.checkCopySpace, ReleaseLog: catalog.ReleaseLog,
+		CheckCopySpace: p.disk.checkCopySpace, RecordRelease: catalog.RecordRelease,
 		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
 		SummaryBudget: n.MemoryBudget / summaryMemoryDivisor, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {

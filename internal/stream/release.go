@@ -3,7 +3,6 @@ package stream
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -38,8 +37,7 @@ func (s *Service) runRelease(ctx context.Context) {
 
 func (s *Service) trimSpareFiles() {
 	maxAge := maxSpareAge
-	isErasing := s.config.Catalog.GetState().Erasures.GetWrittenBefore() == math.MaxInt64
-	if isErasing || s.checkCopySpace(s.store.GetStoredBytes()/spareMarginDivisor, false) != nil {
+	if s.checkCopySpace(s.store.GetStoredBytes()/spareMarginDivisor, false) != nil {
 		maxAge = 0
 	}
 	s.store.TrimSpareFiles(maxAge)
@@ -95,12 +93,17 @@ func (s *Service) releaseFile(state *state.State, file epochlog.File) error {
 			}
 		}
 	}
-	// A reused file can end with its earlier content, and would pass that on to each of its later epochs.
-	if file.Kind == epochlog.LogFile && state.Settings.GetEpochStart(file.Epoch) < state.Erasures.GetWrittenBefore() {
+	if file.Kind == epochlog.LogFile && s.config.RecordRelease != nil {
+		if err := s.config.RecordRelease(s.store, file); err != nil {
+			return err
+		}
+	}
+	// A reused file can end with its earlier content, so erased spans must stay in files of epochs before
+	// model.Erasure.WrittenBefore. For an erasure that state lacks, however outdated it is, that is after reusableBefore.
+	settings := &state.Settings
+	if file.Kind == epochlog.LogFile && settings.GetEpochStart(file.Epoch) < state.Erasures.GetWrittenBefore() {
 		return s.store.RemoveFile(file)
 	}
-	if file.Kind == epochlog.LogFile && s.config.ReleaseLog != nil {
-		return s.config.ReleaseLog(s.store, file)
-	}
-	return s.store.RecycleFile(file)
+	reusableBefore := settings.GetEpoch(state.Time.Add(2*settings.Window + settings.Lookback))
+	return s.store.RecycleFile(file, reusableBefore)
 }

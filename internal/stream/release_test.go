@@ -1,6 +1,8 @@
 package stream_test
 
 import (
+	"bytes"
+	"io"
 	"path"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/otlp"
+	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/stream/epochlog"
 )
 
 // setCopies replaces the copies of every stream that has sealed records.
@@ -75,4 +81,60 @@ func TestCopyThatIsListedAgainDuringASlowRemovalIsRestored(t *testing.T) {
 		crashNodes(c.writer)
 		c.requireAcknowledgedRequests(c.standby)
 	})
+}
+
+// appendEpoch appends blockCount blocks with a span of id to the next epoch.
+func (c *testCluster) appendEpoch(id model.TraceID, blockCount int) {
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
+	for range blockCount {
+		var batch summary.Batch
+		request, rules := encodeRequest(c.t, id), c.writer.service.GetRules()
+		dictionary := c.writer.service.GetDictionary(rules)
+		_, _, err := new(otlp.Scanner).ScanAndEncode(request, rules, &batch, dictionary, make([]byte, 1000))
+		require.NoError(c.t, err)
+		_, err = c.appendPayload(otlp.Payload{Data: request}, &batch)
+		require.NoError(c.t, err)
+	}
+}
+
+// findLatestEpoch returns the highest epoch in the name of a file of the writer that has id.
+func (c *testCluster) findLatestEpoch(id model.TraceID) (latest model.Epoch) {
+	disk := c.writer.CloneSyncedFiles()
+	names, err := disk.List("/streams")
+	require.NoError(c.t, err)
+	for _, name := range names {
+		file, err := disk.Open("/streams/" + name)
+		require.NoError(c.t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(c.t, err)
+		if parsed, _ := epochlog.ParseFileName(name); parsed.MayHaveSpans() && bytes.Contains(content, id[:]) {
+			latest = max(latest, parsed.Epoch)
+		}
+	}
+	return latest
+}
+
+// The status of an erasure relies on the names of the files.
+func TestOutdatedMetadataPassesNoSpanToAnEpochAfterAnUnknownErasure(t *testing.T) {
+	for _, age := range []time.Duration{0, 14 * time.Second} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			erased, other := model.TraceID([]byte("an erased trace.")), model.TraceID{1}
+			for range 4 {
+				c.appendEpoch(erased, 4)
+			}
+			lastEpoch := c.findLatestEpoch(erased)
+			for range 4 {
+				c.appendEpoch(other, 4)
+			}
+			c.metadata.updateState(func(current *state.State) {
+				current.Time = c.metadata.GetTime().Add(-age)
+				current.Cursor = current.Settings.GetEpochStart(lastEpoch + 1).Add(12 * time.Second)
+			})
+			for range 4 {
+				c.appendEpoch(other, 4)
+				c.appendEpoch(other, 1)
+			}
+			require.Equal(t, age == 0, c.findLatestEpoch(erased) > lastEpoch, "the metadata is %s old", age)
+		})
+	}
 }

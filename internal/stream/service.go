@@ -62,11 +62,11 @@ type Config struct {
 	// CheckCopySpace, if set, returns an error unless other nodes' records may increase Status.StoredBytes to
 	// storedBytes. isUrgent is true for a new block, and for a file whose read has failed. It must not block.
 	CheckCopySpace func(storedBytes int64, isUrgent bool) error
-	// ReleaseLog, if set, removes a released log from store in place of Store.RecycleFile.
-	ReleaseLog func(store *epochlog.Store, file epochlog.File) error
-	Gate       *priority.Gate
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// RecordRelease, if set, is called before a released log leaves store.
+	RecordRelease func(store *epochlog.Store, file epochlog.File) error
+	Gate          *priority.Gate
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Status is a node's ability to log requests.

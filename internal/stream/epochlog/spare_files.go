@@ -1,7 +1,9 @@
 package epochlog
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,7 +13,8 @@ import (
 // A released file becomes a later epoch's. Overwriting it allocates no inode and no blocks, and its release
 // frees none (journal/log-path-cost.md).
 const (
-	spareFile FileKind = "spare"
+	// The name of a spare file has stream 0, the epoch that the file had, and one of these with a serial number.
+	spareLogPrefix, spareIndexPrefix = "spare", "spare-index"
 	// A spare file is reused if it exceeds the expected size by at most that size divided by spareSlackDivisor.
 	spareSlackDivisor = 8
 )
@@ -28,14 +31,27 @@ type spare struct {
 	kind       FileKind
 	size       int64
 	releasedAt time.Time
+	// reusableBefore is above the epoch of any file that may overwrite this one.
+	reusableBefore model.Epoch
 }
 
-// RecycleFile is RemoveFile, except that the disk space stays in use until a new file takes it or TrimSpareFiles frees
-// it. A reader that still has file open may get ErrMissing.
-func (s *Store) RecycleFile(file File) error {
+// MayHaveSpans is false for an index, which has only summaries.
+func (f File) MayHaveSpans() bool {
+	return f.Kind != IndexFile && !strings.HasPrefix(string(f.Kind), spareIndexPrefix)
+}
+
+// RecycleFile is RemoveFile, except that the disk space stays in use until TrimSpareFiles frees it, or a new file of an
+// epoch before reusableBefore takes it. A reader that still has file open may get ErrMissing.
+func (s *Store) RecycleFile(file File, reusableBefore model.Epoch) error {
 	s.recentIndexes.removeFile(file)
-	name := File{Key{Epoch: model.Epoch(s.lastTemporaryID.Add(1))}, spareFile}
-	added := spare{file: name, kind: file.Kind, size: s.GetFileSize(file), releasedAt: time.Now()}
+	prefix := spareLogPrefix
+	if file.Kind == IndexFile {
+		prefix = spareIndexPrefix
+	}
+	name := File{Key{Epoch: file.Epoch}, FileKind(fmt.Sprint(prefix, s.lastTemporaryID.Add(1)))}
+	added := spare{
+		file: name, kind: file.Kind, size: s.GetFileSize(file), releasedAt: time.Now(), reusableBefore: reusableBefore,
+	}
 	if added.size == 0 || s.renameFile(file, s, added.file) != nil { // A full disk may refuse a new name.
 		return s.RemoveFile(file)
 	}
@@ -55,7 +71,7 @@ func (s *Store) TrimSpareFiles(maxAge time.Duration) {
 
 // renameSpareFile makes a spare file the file target, and returns its size. That is zero if none fits expectedSize.
 func (s *Store) renameSpareFile(target File, kind FileKind, expectedSize int64) int64 {
-	taken := s.spares.takeLargest(kind, expectedSize+expectedSize/spareSlackDivisor)
+	taken := s.spares.takeLargest(kind, target.Epoch, expectedSize+expectedSize/spareSlackDivisor)
 	if taken.size > 0 && s.renameFile(taken.file, s, target) != nil {
 		s.abandonedFiles.Store(taken.file, nil)
 		return 0
@@ -63,12 +79,14 @@ func (s *Store) renameSpareFile(target File, kind FileKind, expectedSize int64) 
 	return taken.size
 }
 
-// takeLargest removes the largest file of kind that has at most maxSize bytes. It returns the zero value if none has.
-func (p *sparePool) takeLargest(kind FileKind, maxSize int64) (largest spare) {
+// takeLargest removes the largest file of kind that epoch may reuse and that has at most maxSize bytes. It returns the
+// zero value if there is none.
+func (p *sparePool) takeLargest(kind FileKind, epoch model.Epoch, maxSize int64) (largest spare) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, candidate := range p.files {
-		if candidate.kind == kind && candidate.size <= maxSize && candidate.size > largest.size {
+		if candidate.kind == kind && epoch < candidate.reusableBefore &&
+			candidate.size <= maxSize && candidate.size > largest.size {
 			largest = candidate
 		}
 	}

@@ -72,7 +72,7 @@ func TestCrashNeverExposesTheEarlierContentOfAReusedLog(t *testing.T) {
 				require.NoError(t, appender.Append(released, offset, newRecordBlock(released, offset, testSalt, []byte("old"))))
 			}
 		}
-		require.NoError(t, store.RecycleFile(File{released, LogFile}))
+		require.NoError(t, store.RecycleFile(File{released, LogFile}, key.Epoch+1))
 
 		operationsUntilCrash = random.IntN(12)
 		var content []byte
@@ -111,8 +111,8 @@ func TestLogsReuseOnlyFilesOfAboutThePreviousSize(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(content, blocks))
 		if epoch > 1 {
-			require.NoError(t, store.RecycleFile(File{previous, LogFile}))
-			require.NoError(t, store.RecycleFile(File{previous, IndexFile}))
+			require.NoError(t, store.RecycleFile(File{previous, LogFile}, epoch+100))
+			require.NoError(t, store.RecycleFile(File{previous, IndexFile}, epoch+100))
 		}
 		store.TrimSpareFiles(time.Hour)
 		return store.GetFileSize(File{key, LogFile}) / blockAlignment
@@ -128,4 +128,29 @@ func TestLogsReuseOnlyFilesOfAboutThePreviousSize(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, files, 2)
 	require.EqualValues(t, 3*blockAlignment, store.GetStoredBytes())
+}
+
+func TestSpareLogKeepsItsEpochAndIsReusedOnlyBeforeItsLimit(t *testing.T) {
+	store, err := Open(vfs.Default, t.TempDir(), nil)
+	require.NoError(t, err)
+	appender := store.NewAppender()
+	defer appender.Close()
+	writeLog := func(epoch model.Epoch) (epochs []model.Epoch) {
+		appendBlocks(t, appender, Key{Stream: 1, Epoch: epoch}, make([]byte, blockAlignment))
+		files, err := store.ListFiles()
+		require.NoError(t, err)
+		for _, file := range files {
+			require.True(t, file.MayHaveSpans())
+			epochs = append(epochs, file.Epoch)
+		}
+		return epochs
+	}
+	writeLog(11)
+	writeLog(12)
+	writeLog(13)
+	for _, epoch := range []model.Epoch{11, 12} {
+		require.NoError(t, store.RecycleFile(File{Key{Stream: 1, Epoch: epoch}, LogFile}, 15))
+	}
+	require.ElementsMatch(t, []model.Epoch{12, 13, 14}, writeLog(14))
+	require.ElementsMatch(t, []model.Epoch{12, 13, 14, 15}, writeLog(15))
 }

@@ -116,10 +116,10 @@ func (c Catalog) OpenStream(ctx context.Context, follower model.Process) (*state
 	})
 }
 
-// ReleaseLog implements stream.Config.ReleaseLog.
-func (c Catalog) ReleaseLog(store *epochlog.Store, file epochlog.File) error {
+// RecordRelease implements stream.Config.RecordRelease.
+func (c Catalog) RecordRelease(store *epochlog.Store, file epochlog.File) error {
 	r := c.Recorder
-	err := r.updateHistory(context.Background(), func() bool {
+	return r.updateHistory(context.Background(), func() bool {
 		stream := r.history.FindStream(file.Stream)
 		if stream == nil || store.GetFileSize(file) == 0 || file.Epoch < stream.ReleasedBefore {
 			return false
@@ -131,10 +131,6 @@ func (c Catalog) ReleaseLog(store *epochlog.Store, file epochlog.File) error {
 		}
 		return true
 	})
-	if err != nil {
-		return err
-	}
-	return store.RecycleFile(file)
 }
 
 // findLogEnds returns the epoch after the last log of each stream in stores.
