@@ -152,6 +152,7 @@ const (
 	TraceKept           TraceStatus = "kept" // by a pin or a keep rule
 	TraceLinked         TraceStatus = "linked"
 	TraceRepeat         TraceStatus = "repeat"
+	TraceArchived       TraceStatus = "archived" // only in the archive, and its flow has no record in its bucket
 )
 
 // Explanation is the response of GET /api/v1/traces/{trace_id}/explanation.

@@ -685,7 +685,7 @@ components:
     time:
       name: time
       in: query
-      description: About when the trace ran. The ten minutes before and after it are searched first.
+      description: About when the trace ran. It selects the nearest window, and the ten minutes around it are searched first.
       schema: {$ref: "#/components/schemas/Time"}
     start: {name: start, in: path, required: true, schema: {$ref: "#/components/schemas/Time"}}
     fingerprint:
@@ -1117,7 +1117,7 @@ components:
       required: [trace_id, status, summary, windows]
       properties:
         trace_id: {$ref: "#/components/schemas/ID"}
-        status: {type: string, enum: [unknown, open, pending, representative, kept, linked, repeat]}
+        status: {type: string, enum: [unknown, open, pending, representative, kept, linked, repeat, archived]}
         summary: {type: string}
         windows: {type: array, items: {$ref: "#/components/schemas/TraceWindow"}}
     TraceWindow:
@@ -1126,7 +1126,7 @@ components:
       properties:
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
-        status: {type: string, enum: [unknown, open, pending, representative, kept, linked, repeat]}
+        status: {type: string, enum: [unknown, open, pending, representative, kept, linked, repeat, archived]}
         summary: {type: string}
         fingerprint: {$ref: "#/components/schemas/ID"}
         bucket_sealed: {type: boolean, description: The counts of the window's bucket are final.}

@@ -100,3 +100,13 @@ func TestTraceTreeHasTheDroppedCounts(t *testing.T) {
 	output := printToString(t, func(printer *Printer) { printer.PrintTrace(trace) })
 	require.Regexp(t, `links that the SDK dropped: 372\n +attributes that the SDK dropped: 457\n$`, output)
 }
+
+func TestExplanationOfAWindowWithoutRecordsHasItsSummary(t *testing.T) {
+	for _, status := range []api.TraceStatus{api.TraceRepeat, api.TraceArchived} {
+		var output strings.Builder
+		printer := NewPrinter(&output)
+		printer.PrintExplanation(&api.Explanation{Windows: []api.TraceWindow{{Status: status, Summary: "Not stored."}}})
+		require.NoError(t, printer.Flush())
+		require.Contains(t, output.String(), "Not stored.")
+	}
+}

@@ -87,7 +87,7 @@ func (p *Printer) PrintExplanation(explanation *api.Explanation) {
 		p.PrintRow()
 		p.Printf("Window opened at %s. %s", api.FormatTime(window.WindowStart), window.Summary)
 		groups := window.Records
-		if window.Status == api.TraceRepresentative || window.Status == api.TraceRepeat {
+		if len(groups) > 0 && (window.Status == api.TraceRepresentative || window.Status == api.TraceRepeat) {
 			p.PrintFlows(groups[:1])
 			if !window.IsBucketSealed {
 				p.Printf("The bucket is not sealed, so these counts still grow.")

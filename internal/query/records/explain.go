@@ -52,8 +52,9 @@ func (r *explainer) getExplanation(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	windows, err := r.collectEvidence(ctx, id, state, summary)
+	var lacksArchive bool
 	if err == nil {
-		err = r.addArchivedWindows(ctx, id, windows, startRanges, state.Known.From)
+		lacksArchive, err = r.addArchivedWindows(ctx, id, windows, startRanges, state.Known.From)
 	}
 	if err != nil {
 		return nil, err
@@ -76,31 +77,35 @@ func (r *explainer) getExplanation(ctx context.Context) (any, error) {
 			return nil, err
 		}
 		window.IsBucketSealed = summary.IsSealed(r.State.Settings.GetBucket(start))
+		if lacksArchive {
+			window.Summary += " The archive cannot be read, so the ID may have further windows."
+		}
 		explanation.Status, explanation.Summary = window.Status, window.Summary
 		explanation.Windows = append(explanation.Windows, window)
 	}
 	return explanation, nil
 }
 
-// addArchivedWindows searches startRanges, up to end, until one of them has a window, whether archived or not.
+// addArchivedWindows searches startRanges, up to end. It skips a range that cannot be read if a window in it is known.
 func (r *explainer) addArchivedWindows(
 	ctx context.Context, id model.TraceID, windows map[model.Time]windowEvidence, startRanges []model.TimeRange,
 	end model.Time,
-) error {
-	for _, starts := range startRanges {
-		if slices.ContainsFunc(slices.Collect(maps.Keys(windows)), starts.Contains) {
-			return nil
-		}
+) (isSkipped bool, err error) {
+	for index := 0; index < len(startRanges) && !isSkipped && err == nil; index++ {
+		starts := startRanges[index]
+		hasWindow := slices.ContainsFunc(slices.Collect(maps.Keys(windows)), starts.Contains)
 		starts.To = min(starts.To, end)
-		archived, err := recovery.ListArchivedWindows(ctx, &r.Request, id, starts)
-		if err != nil {
+		isSkipped, err = recovery.TryArchive(ctx, &r.Request, hasWindow, func(ctx context.Context) error {
+			archived, err := recovery.ListArchivedWindows(ctx, &r.Request, id, starts)
+			for _, window := range archived {
+				if _, isKnown := windows[window.Start]; !isKnown {
+					windows[window.Start] = windowEvidence{assembled: window, isArchived: true}
+				}
+			}
 			return err
-		}
-		for _, window := range archived {
-			windows[window.Start] = windowEvidence{assembled: window, isArchived: true}
-		}
+		})
 	}
-	return nil
+	return isSkipped, err
 }
 
 // describeUnknownTrace lists what can have become of a trace that has opened no window since knownFrom.
@@ -237,7 +242,7 @@ func describeOutcome(window *api.TraceWindow, trace model.TraceKey, evidence win
 		window.Status = api.TraceOpen
 		window.Summary = fmt.Sprintf("The trace is open until %s.", api.FormatTime(window.WindowEnd))
 	case len(records) == 0 && evidence.isArchived:
-		window.Status = api.TraceRepeat
+		window.Status = api.TraceArchived
 		window.Summary = fmt.Sprintf("The trace is not stored, and its flow %s has no record in that bucket.",
 			window.Fingerprint)
 	case len(records) == 0 && evidence.isWaiting:

@@ -31,15 +31,20 @@ func (r *Reader) streamTrace(ctx context.Context, output *query.ResponseStream) 
 			return err
 		}
 	}
-	startRanges := recovery.ListStartRanges(&r.Request, r.Parameters.GetTime("time", 0))
-	if start != 0 {
-		startRanges = []model.TimeRange{{From: start, To: start + 1}}
-	}
-	recovers := r.Parameters.GetFlag("recover")
+	hint, recovers := r.Parameters.GetTime("time", 0), r.Parameters.GetFlag("recover")
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
-	trace, err := r.ReadTrace(ctx, id, recovers, startRanges...)
+	var trace *Trace
+	var err error
+	switch {
+	case start != 0:
+		trace, err = r.ReadTrace(ctx, id, recovers, model.TimeRange{From: start, To: start + 1})
+	case hint != 0:
+		trace, err = r.readNearestWindow(ctx, id, recovers, hint)
+	default:
+		trace, err = r.ReadTrace(ctx, id, recovers, model.TimeRange{To: query.MaxTime})
+	}
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,36 @@ func (r *Reader) ReadTrace(
 	if err != nil {
 		return nil, err
 	}
+	return r.readFirstWindow(ctx, id, memberships, recovers, startRanges)
+}
+
+// readNearestWindow is ReadTrace for the window that is nearest to hint.
+func (r *Reader) readNearestWindow(
+	ctx context.Context, id model.TraceID, recovers bool, hint model.Time,
+) (*Trace, error) {
+	memberships, err := r.FindTrace(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var storedStarts []model.Time
+	for _, membership := range memberships {
+		storedStarts = append(storedStarts, membership.Member.Trace.Start)
+	}
+	start, err := recovery.FindNearestStart(ctx, &r.Request, id, hint, storedStarts, recovers)
+	if err != nil {
+		return nil, err
+	}
+	var startRanges []model.TimeRange
+	if start != 0 { // The second range is for a window that is released before it is read.
+		startRanges = []model.TimeRange{{From: start, To: start + 1}, {To: query.MaxTime}}
+	}
+	return r.readFirstWindow(ctx, id, memberships, recovers, startRanges)
+}
+
+func (r *Reader) readFirstWindow(
+	ctx context.Context, id model.TraceID, memberships []registry.Membership, recovers bool,
+	startRanges []model.TimeRange,
+) (*Trace, error) {
 	slices.SortStableFunc(memberships, CompareMemberships)
 	for _, starts := range startRanges {
 		for _, membership := range memberships {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
@@ -16,8 +17,27 @@ import (
 	"flowdedup/internal/stream"
 )
 
-// searchMemory is for the sections that a search of the archive reads at a time.
-const searchMemory = 4 << 20
+const (
+	// searchMemory is for the sections that a search of the archive reads at a time.
+	searchMemory = 4 << 20
+	// optionalSearchTimeout is below the time after which a request without progress fails.
+	optionalSearchTimeout = 4 * time.Second
+)
+
+// TryArchive calls search, which reads the archive. If isOptional is true, a failed or slow search is skipped, and the
+// answer must say so.
+func TryArchive(
+	ctx context.Context, r *query.Request, isOptional bool, search func(context.Context) error,
+) (isSkipped bool, _ error) {
+	if !isOptional {
+		return false, search(ctx)
+	}
+	r.RecordProgress()
+	defer r.RecordProgress()
+	searchContext, cancel := context.WithTimeout(ctx, optionalSearchTimeout)
+	defer cancel()
+	return search(searchContext) != nil, ctx.Err()
+}
 
 // selectArchived returns the part of timeRange in which the archive, or the checkpoints that wait for it, have records.
 func selectArchived(current *state.State, timeRange model.TimeRange) (_ model.TimeRange, isEmpty bool) {

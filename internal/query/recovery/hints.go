@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,17 +22,85 @@ func ListStartRanges(r *query.Request, hint model.Time) []model.TimeRange {
 	return []model.TimeRange{{From: hint.Add(-r.State.Settings.Window - hintMargin), To: hint.Add(hintMargin)}, all}
 }
 
-// FindLateArrivals returns a range with the late spans of the archived trace that opened at about hint. A late span
+// nearestWindow finds the window with the least distance from hint. Of two, it is the earlier.
+type nearestWindow struct {
+	settings *model.Settings
+	hint     model.Time
+	// start is zero until addWindow is called.
+	start model.Time
+}
+
+func (n *nearestWindow) getDistance(start model.Time) model.Time {
+	return max(start-n.hint, n.hint-start.Add(n.settings.Window), 0)
+}
+
+func (n *nearestWindow) addWindow(start model.Time) {
+	order := cmp.Or(cmp.Compare(n.getDistance(start), n.getDistance(n.start)), cmp.Compare(start, n.start))
+	if n.start == 0 || order < 0 {
+		n.start = start
+	}
+}
+
+// narrowRange returns the part of starts in which another window can be as near. Two windows of an ID open at least a
+// window and a lookback apart, so the result is empty for a hint that is close to n.start.
+func (n *nearestWindow) narrowRange(starts model.TimeRange) model.TimeRange {
+	if n.start == 0 {
+		return starts
+	}
+	distance, gap := n.getDistance(n.start), n.settings.Window+n.settings.Lookback
+	from, to := (n.hint - distance).Add(-n.settings.Window), n.hint+distance+1
+	if n.start <= n.hint {
+		from = n.start.Add(gap)
+	} else {
+		to = n.start.Add(-gap) + 1
+	}
+	return model.TimeRange{From: max(starts.From, from), To: min(starts.To, to)}
+}
+
+// FindNearestStart returns the start of the window of id that is nearest to hint, or zero if it has none. It considers
+// storedStarts and, if recovers is true, the recent and the archived windows.
+func FindNearestStart(
+	ctx context.Context, r *query.Request, id model.TraceID, hint model.Time, storedStarts []model.Time, recovers bool,
+) (model.Time, error) {
+	nearest := nearestWindow{settings: &r.State.Settings, hint: hint}
+	for _, start := range storedStarts {
+		nearest.addWindow(start)
+	}
+	if !recovers {
+		return nearest.start, nil
+	}
+	recent, err := locateRecentWindows(ctx, r, id, nearest.narrowRange(model.TimeRange{To: query.MaxTime}))
+	for _, window := range recent.Windows {
+		nearest.addWindow(window.Start)
+	}
+	for _, starts := range ListStartRanges(r, hint) {
+		if err != nil {
+			return 0, err
+		}
+		var archived []assembly.Window
+		searched := nearest.narrowRange(model.TimeRange{From: starts.From, To: min(starts.To, recent.Known.From)})
+		archived, _, err = searchArchive(ctx, r, id, searched)
+		for _, window := range archived {
+			nearest.addWindow(window.Start)
+		}
+		if starts.Contains(nearest.start) && nearest.start != 0 {
+			break
+		}
+	}
+	return nearest.start, err
+}
+
+// FindLateArrivals returns a range with the late spans of the archived trace that is nearest to hint. A late span
 // follows the trace's previous span by less than a window and a lookback, so a longer pause bounds them. Without such
 // a trace, the range has all arrivals.
 func FindLateArrivals(
 	ctx context.Context, r *query.Request, id model.TraceID, hint model.Time,
 ) (model.TimeRange, error) {
-	located, err := locateWindows(ctx, r, id, ListStartRanges(r, hint)[0])
-	if err != nil || len(located.Windows) == 0 || located.Windows[0].Start >= r.State.GetLookbackStart() {
+	start, err := FindNearestStart(ctx, r, id, hint, nil, true)
+	if err != nil || !ListStartRanges(r, hint)[0].Contains(start) || start >= r.State.GetLookbackStart() {
 		return model.TimeRange{To: query.MaxTime}, err
 	}
-	settings, start := &r.State.Settings, located.Windows[0].Start
+	settings := &r.State.Settings
 	maxPause := settings.Window + settings.Lookback + settings.EpochLength
 	for margin := hintMargin + settings.Window + maxPause; ; margin *= 4 {
 		arrivals := model.TimeRange{From: start, To: max(start, hint).Add(margin)}

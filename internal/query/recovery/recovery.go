@@ -42,27 +42,35 @@ type Window struct {
 func locateWindows(
 	ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange,
 ) (locations assembly.TraceLocations, err error) {
-	if !r.State.AllowsFormat(model.FormatVersion6) {
-		return locations, nil
-	}
-	locations.ClosedTo = starts.To
-	if starts.To > r.State.GetLookbackStart() {
-		requiredTo := r.GetTime().Add(-MaxLag)
-		locations, err = pollLocations(ctx, r, id, starts, func(found assembly.TraceLocations) bool {
-			if len(found.Windows) == 0 {
-				return found.Known.To > min(requiredTo, starts.To)
-			}
-			return found.Windows[0].Start < found.ClosedTo || found.Known.To > requiredTo
-		})
-		starts.To = min(starts.To, locations.Known.From)
-	}
+	locations, err = locateRecentWindows(ctx, r, id, starts)
 	if err == nil && len(locations.Windows) == 0 {
+		starts.To = min(starts.To, locations.Known.From)
 		locations.Windows, _, err = searchArchive(ctx, r, id, starts)
 	}
 	return locations, err
 }
 
-// ReadWindow returns the earliest window that locateWindows finds, or nil if there is none.
+// locateRecentWindows returns the windows of id that opened in starts and within the lookback. Only the archive can
+// have those before Known.From.
+func locateRecentWindows(
+	ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange,
+) (assembly.TraceLocations, error) {
+	if !r.State.AllowsFormat(model.FormatVersion6) {
+		return assembly.TraceLocations{}, nil
+	}
+	if starts.To <= max(starts.From, r.State.GetLookbackStart()) {
+		return assembly.TraceLocations{Known: model.TimeRange{From: starts.To, To: starts.To}, ClosedTo: starts.To}, nil
+	}
+	requiredTo := r.GetTime().Add(-MaxLag)
+	return pollLocations(ctx, r, id, starts, func(found assembly.TraceLocations) bool {
+		if len(found.Windows) == 0 {
+			return found.Known.To > min(requiredTo, starts.To)
+		}
+		return found.Windows[0].Start < found.ClosedTo || found.Known.To > requiredTo
+	})
+}
+
+// ReadWindow returns the earliest window that locateWindows finds and that is not released, or nil if there is none.
 func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange) (*Window, error) {
 	window, err := readUnerasedWindow(ctx, r, id, starts)
 	if window != nil {
@@ -74,10 +82,25 @@ func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts 
 func readUnerasedWindow(
 	ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange,
 ) (*Window, error) {
-	locations, err := locateWindows(ctx, r, id, starts)
-	if err != nil || len(locations.Windows) == 0 {
-		return nil, err
+	for {
+		locations, err := locateWindows(ctx, r, id, starts)
+		if err != nil || len(locations.Windows) == 0 {
+			return nil, err
+		}
+		window, err := loadFirstWindow(ctx, r, id, locations)
+		if !errors.Is(err, stream.ErrReleased) {
+			return window, err
+		}
+		if err := refreshState(ctx, r); err != nil {
+			return nil, err
+		}
+		starts.From = locations.Windows[0].Start + 1
 	}
+}
+
+func loadFirstWindow(
+	ctx context.Context, r *query.Request, id model.TraceID, locations assembly.TraceLocations,
+) (_ *Window, err error) {
 	located := locations.Windows[0]
 	window := &Window{Start: located.Start, Fingerprint: located.Fingerprint}
 	isOpen := located.Start >= locations.ClosedTo
@@ -88,9 +111,6 @@ func readUnerasedWindow(
 		return nil, err
 	}
 	window.Spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, located.Positions, located.SpanCount, isOpen})
-	if errors.Is(err, stream.ErrReleased) {
-		return nil, refreshState(ctx, r)
-	}
 	return window, err
 }
 
@@ -135,7 +155,7 @@ func locateLateSpans(
 	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange, maxLag time.Duration,
 ) (late assembly.LateSpans, covered model.TimeRange, err error) {
 	requiredTo := min(r.GetTime().Add(-maxLag), arrivals.To-1)
-	// Unless the caller asks for earlier arrivals, a trace with a recent window does not wait for the archive.
+	// Unless the caller asks for earlier arrivals, a trace with a recent window can do without the archive.
 	var starts model.TimeRange
 	if arrivals.From == 0 && r.State.Archive.IsEnabled() {
 		starts.To = arrivals.To
@@ -159,16 +179,20 @@ func locateLateSpans(
 		late, err = r.Assembly.LocateLateSpans(ctx, id, recent, retainPositions)
 	}
 	older, isEmpty := selectArchived(r.State, model.TimeRange{From: arrivals.From, To: min(arrivals.To, recent.From)})
-	if err != nil || isEmpty || len(progress.Windows) > 0 {
+	if err != nil || isEmpty {
+		return late, covered, err
+	}
+	var archived assembly.LateSpans
+	isSkipped, err := TryArchive(ctx, r, len(progress.Windows) > 0, func(ctx context.Context) (err error) {
+		_, archived, err = searchArchive(ctx, r, id, older)
+		return err
+	})
+	if err != nil || isSkipped {
 		return late, covered, err
 	}
 	covered = model.TimeRange{From: older.From, To: min(arrivals.To, recent.To)}
 	for _, missed := range r.State.Archive.ListMissed(older) {
 		covered.From = min(missed.To, covered.To)
-	}
-	_, archived, err := searchArchive(ctx, r, id, older)
-	if err != nil {
-		return late, covered, err
 	}
 	late.Positions = slices.Concat(archived.Positions, late.Positions)
 	late.SpanCount += archived.SpanCount

@@ -15,7 +15,9 @@ import { createWaterfall } from "../waterfall.js";
 const refreshSeconds = 2;
 
 /** @type {Record<string, string>} */
-const spanTitles = { open: "Spans so far", pending: "Recovered spans", repeat: "Recovered spans" };
+const spanTitles = {
+  open: "Spans so far", pending: "Recovered spans", repeat: "Recovered spans", archived: "Recovered spans",
+};
 
 /** @param {string} id @param {string} [time] A hint for the archive. @returns {Promise<Explanation>} */
 const fetchExplanation = (id, time) => fetchJSON(["traces", id, "explanation"], { time });
