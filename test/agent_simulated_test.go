@@ -21,6 +21,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/ptrace"
 
 	"flowdedup/internal/agent"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
@@ -185,20 +186,33 @@ func TestAgentWithAFullDiskDeliversExactlyWhatItAcknowledged(t *testing.T) {
 }
 
 func TestLimitOfOneServiceChangesNoOutcomeOfTheRequestsMergedWithIt(t *testing.T) {
+	checkMergedOutcomes(t, "flood", "flood")
+}
+
+func TestLimitOfAServiceWhoseNameTheNodesMaskChangesNoMergedOutcome(t *testing.T) {
+	checkMergedOutcomes(t, "worker 4111111111111111", "worker ****************")
+}
+
+// checkMergedOutcomes limits the service that the agent knows as sentName, and the nodes as maskedName.
+func checkMergedOutcomes(t *testing.T, sentName, maskedName string) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		if sentName != maskedName {
+			_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{Mask: new(api.MaskCardNumbers)})
+			require.NoError(t, err)
+		}
 		metrics := prometheus.NewRegistry()
-		a := startSimulatedAgent(t, c, agent.Config{Metrics: metrics})
+		a := startSimulatedAgent(t, c, agent.Config{Metrics: metrics, IsMaskingDisabled: sentName != maskedName})
 		var requests sync.WaitGroup
 		var acknowledged sync.Map
 		for number := range 400 {
 			if number == 200 {
-				requests.Go(func() { limitService(t, c, "flood") })
+				requests.Go(func() { limitService(t, c, maskedName) })
 			}
 			requests.Go(func() {
-				service := []string{"flood", "shop", "search", "cart", "mail"}[number%5]
+				service := []string{sentName, "shop", "search", "cart", "mail"}[number%5]
 				answer, _ := a.postSpan(service, number, 0)
 				assert.Empty(t, answer.Header.Get("flowdedup-attempts"))
-				if service == "flood" && answer.StatusCode != http.StatusOK {
+				if service == sentName && answer.StatusCode != http.StatusOK {
 					assert.Equal(t, http.StatusServiceUnavailable, answer.StatusCode, answer.Body)
 					return
 				}

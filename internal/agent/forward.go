@@ -96,13 +96,16 @@ func (a *agent) spoolRequest(request ingest.ForwardedRequest, result upstream.Re
 		return ingest.Acknowledgement{IsSpooled: true, AttemptCount: result.AttemptCount + 1}, nil
 	}
 	code, message := codes.Unavailable, err.Error()
-	if result.AttemptCount > 0 || errors.Is(err, spool.ErrNotRemoved) {
+	if errors.Is(err, spool.ErrNotRemoved) {
+		result.AttemptCount++
+	}
+	if result.AttemptCount > 0 {
 		code = codes.DeadlineExceeded
 	}
 	if result.Err != nil {
 		message = status.Convert(result.Err).Message() + "; " + message
 	}
-	return ingest.Acknowledgement{}, status.Error(code, message)
+	return ingest.Acknowledgement{AttemptCount: result.AttemptCount}, status.Error(code, message)
 }
 
 // replayRequest makes one round of attempts, so that a refused service keeps no replay of another waiting.

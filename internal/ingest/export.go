@@ -62,6 +62,8 @@ type export struct {
 	limitedServices  map[string]bool
 	limitReason      string
 	offeredSpanCount int
+	// sentNames maps each service.name that masking has changed to the normalized result.
+	sentNames map[string]string
 
 	// arrivalDeadline, unless zero, is the value of agentapi.DeadlineHeader.
 	arrivalDeadline model.Time

@@ -18,7 +18,8 @@ type Forwarder interface {
 	// EncodeRequest is frame.Encoder.EncodeRequest.
 	EncodeRequest(request []byte, batch *summary.Batch) (frame.Result, error)
 	// ForwardRequest blocks until the request has an outcome, or until ctx ends at a shutdown. An error has the gRPC
-	// status that a node would send. One without a status means that the request is malformed.
+	// status that a node would send. One without a status means that the request is malformed. With an error,
+	// only the AttemptCount of the result is valid.
 	ForwardRequest(ctx context.Context, request ForwardedRequest) (Acknowledgement, error)
 }
 
@@ -88,7 +89,7 @@ func (e *export) forwardRequest() (Acknowledgement, error) {
 	request.StartedAt, request.Timeout, request.IsAbandoned = e.startedAt, e.ticket.Timeout, e.caller.IsAbandoned
 	result, err := e.receiver.config.Forwarder.ForwardRequest(e.receiver.appendContext, request)
 	if err != nil {
-		return result, classifyStatus(err)
+		return Acknowledgement{AttemptCount: result.AttemptCount}, classifyStatus(err)
 	}
 	// No node has seen a spooled request, or the spans of a request that has no valid one.
 	if result.ScanResult == (otlp.ScanResult{}) {

@@ -105,7 +105,10 @@ func (c *grpcCall) queueResult(result Acknowledgement, err error) {
 	}
 	err = c.convertError(err)
 	c.releaseMemory()
-	metadata := c.addAgentHeaders(result.appendHeaders(c.metadata[:0]))
+	metadata := result.appendHeaders(c.metadata[:0])
+	if err == nil {
+		metadata = c.addAgentHeaders(metadata)
+	}
 	c.responder.QueueResponse(grpcserver.Response{Metadata: metadata, Message: message}, err)
 }
 

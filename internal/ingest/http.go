@@ -155,12 +155,12 @@ func (c *httpCall) queueResult(result Acknowledgement, err error) {
 	if c.isJSONResponse {
 		c.response.ContentType = jsonContentType
 	}
+	c.response.Headers = result.appendHeaders(c.headers[:0])
 	if err != nil {
 		c.setFailure(c.handler.receiver.recordFailure(err))
 		return
 	}
-	c.response.Status, c.response.Headers = http.StatusOK, result.appendHeaders(c.headers[:0])
-	c.response.Body = result.encodeResponse(c.isJSONResponse)
+	c.response.Status, c.response.Body = http.StatusOK, result.encodeResponse(c.isJSONResponse)
 }
 
 func (c *httpCall) setFailure(failure *requestError) {

@@ -42,6 +42,7 @@ func (e *export) maskRequest(
 	if masked == nil {
 		return request, result, err
 	}
+	e.recordSentNames(request, masked)
 	if err := e.replacePayload(masked); err != nil {
 		return nil, result, err
 	}

@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/ingest/grpcserver"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/codec"
 )
 
@@ -79,14 +81,39 @@ func (e *export) addAgentHeaders(fields []hpack.HeaderField) []hpack.HeaderField
 		value := strconv.FormatFloat(leaveRate, 'f', 4, 64)
 		fields = append(fields, hpack.HeaderField{Name: agentapi.LeaveHeader, Value: value})
 	}
-	if count := len(e.limitedServices); count > 0 && count <= agentapi.MaxLimitedServices {
-		var hashes []string
-		for name := range e.limitedServices {
-			hashes = append(hashes, agentapi.HashService(name))
-		}
+	if hashes := e.listLimitedHashes(); len(hashes) > 0 && len(hashes) <= agentapi.MaxLimitedServices {
 		fields = append(fields, hpack.HeaderField{Name: agentapi.LimitedHeader, Value: strings.Join(hashes, " ")})
 	}
 	return fields
+}
+
+// listLimitedHashes returns the elements of agentapi.LimitedHeader.
+func (e *export) listLimitedHashes() (hashes []string) {
+	for name := range e.limitedServices {
+		hashes = append(hashes, agentapi.HashService(name))
+	}
+	for sentName, maskedName := range e.sentNames {
+		if e.limitedServices[maskedName] {
+			hashes = append(hashes, agentapi.HashService(sentName))
+		}
+	}
+	return hashes
+}
+
+// recordSentNames fills sentNames if the client is an agent, which knows a service only by the name that it has sent.
+func (e *export) recordSentNames(request, masked []byte) {
+	if e.arrivalDeadline == 0 {
+		return
+	}
+	var names []string
+	otlp.VisitResources(request, func(name, _ []byte) { names = append(names, string(name)) })
+	e.sentNames = map[string]string{}
+	otlp.VisitResources(masked, func(name, _ []byte) {
+		if names[0] != string(name) {
+			e.sentNames[names[0]] = quota.NormalizeName(string(name))
+		}
+		names = names[1:]
+	})
 }
 
 // GetTotals returns the counters for agentapi.Directory.Run.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -40,7 +41,7 @@ var (
 type fakeNode struct {
 	agentapi.Node
 	isSilent, isDown, isDraining, isOverloaded, isRefusing bool
-	clusterID                                              uint64
+	clusterID, incarnationID                               uint64
 	latency, probeDelay                                    time.Duration
 	// results has the next results of Export. The last one repeats.
 	results      []Result
@@ -59,6 +60,7 @@ type fakeCluster struct {
 	routes                map[string]*fakeNode
 	dialCount, probeCount int
 	payloads              []string
+	sessions              []*fakeSession
 }
 
 // newFakeCluster has a node for each of names, in the zone that is the name's first letter.
@@ -67,7 +69,7 @@ func newFakeCluster(t *testing.T, names ...string) *fakeCluster {
 	for _, name := range names {
 		node := &fakeNode{
 			Node:      agentapi.Node{ID: model.NodeID(name), Zone: name[:1], Address: name + ":4317"},
-			clusterID: testClusterID, latency: 40 * time.Millisecond, results: []Result{{}},
+			clusterID: testClusterID, incarnationID: testClusterID, latency: 40 * time.Millisecond, results: []Result{{}},
 		}
 		c.nodes, c.routes[node.Address] = append(c.nodes, node), node
 	}
@@ -144,8 +146,9 @@ func getClusterTime() model.Time { return model.Time(time.Now().Add(clockOffset)
 
 type fakeSession struct {
 	*fakeCluster
-	node   *fakeNode
-	closed chan struct{}
+	node    *fakeNode
+	closed  chan struct{}
+	closing sync.Once
 }
 
 func (c *fakeCluster) dial(_ context.Context, address, _ string) (Session, error) {
@@ -156,7 +159,21 @@ func (c *fakeCluster) dial(_ context.Context, address, _ string) (Session, error
 	if node == nil {
 		node = &fakeNode{isSilent: true}
 	}
-	return &fakeSession{c, node, make(chan struct{})}, nil
+	session := &fakeSession{fakeCluster: c, node: node, closed: make(chan struct{})}
+	c.sessions = append(c.sessions, session)
+	return session, nil
+}
+
+// closeSessions ends the connections to node, as the end of its process does.
+func (c *fakeCluster) closeSessions(node *fakeNode) {
+	c.withNodes(func(*fakeNode) {
+		for _, session := range c.sessions {
+			if session.node == node {
+				session.Close()
+			}
+		}
+	}, node)
+	synctest.Wait()
 }
 
 func (s *fakeSession) copyNode() fakeNode {
@@ -209,9 +226,11 @@ func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
 	topology := agentapi.Topology{
 		ClusterID: self.clusterID, Time: getClusterTime(), Window: testWindow, Self: self.Node,
 		IsAvailable: !self.isDraining && !self.isRefusing, IsOverloaded: self.isOverloaded, FrameVersion: 1,
+		IncarnationID: self.incarnationID,
 	}
 	s.withNodes(func(node *fakeNode) {
-		if !node.isDraining && !node.isRefusing && self.clusterID == testClusterID {
+		if !node.isDraining && !node.isRefusing && self.clusterID == testClusterID &&
+			node.incarnationID == self.incarnationID {
 			topology.Nodes = append(topology.Nodes, node.Node)
 		}
 	})
@@ -225,4 +244,4 @@ func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
 
 func (s *fakeSession) WaitForEnd(ctx context.Context) { _ = notify.Wait(ctx, s.closed) }
 
-func (s *fakeSession) Close() { close(s.closed) }
+func (s *fakeSession) Close() { s.closing.Do(func() { close(s.closed) }) }

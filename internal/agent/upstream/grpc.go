@@ -145,6 +145,7 @@ func classifyResponse(response grpcclient.Response, err error) Result {
 		return parseAcknowledgement(response)
 	}
 	result := classifyFailure(status.Convert(err))
+	result.AttemptCount, _ = strconv.Atoi(response.GetField(agentapi.AttemptsHeader)) // Only another agent sends it.
 	if response.IsUnsent && result.Outcome == Unconfirmed {
 		result.Outcome = Refused
 	}

@@ -34,6 +34,7 @@ const (
 // group is the requests of one call. Until it has left merger.open, its fields require merger.mutex.
 type group struct {
 	payloads        [][]byte
+	members         []member
 	spanCount, size int
 	// sendTime is the earliest end of a member's wait, and deadline the latest of their deadlines.
 	sendTime, deadline time.Time
@@ -43,6 +44,22 @@ type group struct {
 	// if the members must be sent alone.
 	isCopied, isDone chan struct{}
 	merged           *delivery
+}
+
+// member is a request of a group.
+type member struct {
+	service   string
+	spanCount int
+}
+
+// countSpans returns the spans of the members whose agentapi.HashService is in serviceHashes.
+func (g *group) countSpans(serviceHashes []string) (count int) {
+	for _, m := range g.members {
+		if slices.Contains(serviceHashes, agentapi.HashService(m.service)) {
+			count += m.spanCount
+		}
+	}
+	return count
 }
 
 // merger forms the groups of a Pool.
@@ -93,6 +110,7 @@ func (m *merger) joinGroup(request *Request, process uint64, deadline time.Time)
 		m.open, isLeader = g, true
 	}
 	g.payloads = append(g.payloads, request.Data)
+	g.members = append(g.members, member{request.Service, request.SpanCount})
 	g.spanCount, g.size = g.spanCount+request.SpanCount, g.size+len(request.Data)
 	if deadline.After(g.deadline) {
 		g.deadline = deadline
@@ -177,10 +195,10 @@ func (d *delivery) runMergedRound(ctx context.Context, process uint64) bool {
 		return false
 	case d.result.Outcome != Acknowledged || d.result.RejectedSpans == 0:
 		return true
-	case len(limited) == 0: // A proxy has dropped the header.
-		return false
 	case slices.Contains(limited, agentapi.HashService(d.Service)):
 		d.savedCount--
+		return false
+	case g.countSpans(limited) != d.result.RejectedSpans: // The other rejected spans may be those of d.
 		return false
 	}
 	d.result.ScanResult = otlp.ScanResult{}

@@ -74,6 +74,8 @@ func TestEachRequestOfAGroupGetsItsOwnOutcome(t *testing.T) {
 	unnamed.RejectedSpans, unnamed.RejectionReason = 32, "it is limited"
 	partial := unnamed
 	partial.LimitedServices = []string{agentapi.HashService("b")}
+	misnamed := unnamed
+	misnamed.LimitedServices = []string{agentapi.HashService("*")}
 	malformed := Result{Outcome: Rejected, Err: status.Error(codes.InvalidArgument, "malformed")}
 	type outcome struct {
 		code                    codes.Code
@@ -87,6 +89,7 @@ func TestEachRequestOfAGroupGetsItsOwnOutcome(t *testing.T) {
 		"one is limited at once": {[]Result{partial, {}}, [2]outcome{{codes.OK, 1, 1}, {codes.OK, 1, 2}}},
 		"one stays limited":      {[]Result{partial, limit}, [2]outcome{{codes.OK, 1, 1}, {codes.Unavailable, 0, 0}}},
 		"the header is missing":  {[]Result{unnamed, {}}, [2]outcome{{codes.OK, 2, 2}, {codes.OK, 2, 2}}},
+		"no member is named":     {[]Result{misnamed, {}}, [2]outcome{{codes.OK, 2, 2}, {codes.OK, 2, 2}}},
 		"limited together":       {[]Result{limit, {}}, [2]outcome{{codes.OK, 1, 2}, {codes.OK, 1, 2}}},
 		"rejected together":      {[]Result{malformed, {}}, [2]outcome{{codes.OK, 1, 2}, {codes.OK, 1, 2}}},
 		"refused":                {[]Result{refusal}, [2]outcome{{codes.Unavailable, 0, 0}, {codes.Unavailable, 0, 0}}},

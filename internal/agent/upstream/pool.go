@@ -71,6 +71,8 @@ type Pool struct {
 	connections [slotCount]*connection
 	// chosen is the latest primary that is not a promoted standby. It may be retired.
 	chosen *connection
+	// incarnation is that of the nodes in connections and in learned.
+	incarnation incarnation
 	// learned has the nodes of the latest topology.
 	learned  []target
 	failures map[targetKey]failure

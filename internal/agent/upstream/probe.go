@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -19,12 +18,11 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	// A learned address can lead elsewhere from this host. A loopback address can even lead to this agent.
-	if c.target.isLearned && topology.ClusterID != c.target.clusterID {
-		return errors.New("the address does not lead to a node of the cluster that has named it")
-	}
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
+	if err := c.pool.checkIncarnation(c, getIncarnation(topology)); err != nil {
+		return err
+	}
 	wasAvailable, wasRefusing := c.topology.IsAvailable, !c.probedAt.IsZero() && !c.hasSpareCapacity()
 	c.topology, c.probedAt, c.respondedAt = topology, time.Now(), time.Now()
 	if wasRefusing && c.hasSpareCapacity() {

@@ -75,6 +75,10 @@ func (s *slot) run(ctx context.Context) {
 			continue
 		}
 		if err := s.pool.connect(ctx, *candidate, s.dialTimeout, s.installConnection); err != nil {
+			if other, isOther := errors.AsType[incarnationError](err); isOther && !candidate.isLearned &&
+				s.pool.followEndpoint(ctx, other) {
+				continue
+			}
 			s.recordDialFailure(ctx, *candidate, err)
 			failureCount++
 		} else {

@@ -31,11 +31,10 @@ const (
 	noRank
 )
 
-// target is an address that a slot can connect to. Only a learned one has an ID, a zone and a cluster ID.
+// target is an address that a slot can connect to. Only a learned one has an ID and a zone.
 type target struct {
 	agentapi.Node
 	isLearned bool
-	clusterID uint64
 	// serverName is the host of the endpoint that has led to the node, since all nodes share a certificate.
 	serverName string
 }
@@ -50,7 +49,7 @@ func (t target) getKey() targetKey { return targetKey{t.Address, t.isLearned} }
 
 func listLearnedTargets(topology agentapi.Topology, serverName string) (targets []target) {
 	for _, node := range topology.Nodes {
-		targets = append(targets, target{Node: node, isLearned: true, clusterID: topology.ClusterID, serverName: serverName})
+		targets = append(targets, target{Node: node, isLearned: true, serverName: serverName})
 	}
 	return targets
 }

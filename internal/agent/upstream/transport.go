@@ -7,6 +7,7 @@
 //
 // Invariants:
 //   - A failure is a refusal only if no attempt may have been saved.
+//   - All connections lead to one incarnation. Only an endpoint changes it, and only while none of its nodes answers.
 //   - Every attempt carries a deadline for its arrival, if its node can enforce one.
 //   - While the nodes refuse, the rate of an agent's attempts and dials does not depend on its load.
 //   - While a request is pending on a node that responds, it is repeated only within the repeat budget, and never on a

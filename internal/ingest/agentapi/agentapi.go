@@ -24,12 +24,13 @@ const (
 	DeadlineHeader = "flowdedup-deadline-ms"
 	// ArrivalHeader has the arrival time of an acknowledged request.
 	ArrivalHeader = "flowdedup-arrival-ms"
-	// AttemptsHeader has the number of an agent's attempts that may have been saved, if there are several.
+	// AttemptsHeader has the number of an agent's attempts that may have been saved, if there are several. A failure has
+	// it too.
 	AttemptsHeader = "flowdedup-attempts"
 	// LeaveHeader has the share of its agents that a node asks to leave in each second. It is absent if that is zero.
 	LeaveHeader = "flowdedup-leave-rate"
-	// LimitedHeader has HashService of each service that a partial success has rejected, separated by spaces. It is absent
-	// if there are more than MaxLimitedServices.
+	// LimitedHeader has HashService of each service that a partial success has rejected, before and after masking,
+	// separated by spaces. It is absent if there are more than MaxLimitedServices.
 	LimitedHeader = "flowdedup-limited"
 	// ErrorHeader says why the node has refused definitions of a frame, whose spans it has saved nevertheless.
 	ErrorHeader = "flowdedup-error"
@@ -51,6 +52,8 @@ type TopologyRequest struct{ Zone string }
 // Topology is one node's description of itself and of its cluster.
 type Topology struct {
 	ClusterID uint64
+	// IncarnationID equals ClusterID until the first restore. A node of format version 6 sends none.
+	IncarnationID uint64
 	// Time is the node's cluster time, between the request and the response.
 	Time   model.Time
 	Window time.Duration

@@ -178,7 +178,7 @@ func (d *Directory) GetTopology(request TopologyRequest) Topology {
 	topology := Topology{
 		ClusterID: current.ClusterID, Time: d.config.View.GetTime(), Window: current.Settings.Window, Self: d.config.Self,
 		IsAvailable: d.config.IsAccepting() && isAvailable(current, d.config.Self.ID),
-		Replay:      getReplay(current),
+		Replay:      getReplay(current), IncarnationID: d.config.Network.GetClusterID(),
 	}
 	// The reports show a refusal of the whole cluster only seconds later.
 	if current.Refusal == "" {

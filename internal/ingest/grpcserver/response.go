@@ -48,7 +48,7 @@ func (r *request) QueueResponse(response Response, err error) {
 	switch {
 	case r.isClosed.Load():
 	case err != nil:
-		c.queueError(r, err)
+		c.queueError(r, err, response.Metadata...)
 	default:
 		c.queueHeaders(r.streamID, 0, successHeaders, response.Metadata)
 		r.prefix[0] = 0
@@ -86,8 +86,9 @@ func (c *connection) queueData(request *request) {
 }
 
 // queueError queues a trailers-only response. If the client is still sending, it also asks the client to stop.
-func (c *connection) queueError(request *request, err error) {
-	c.queueHeaders(request.streamID, http2.FlagHeadersEndStream, "", c.statuses.encodeError(err))
+func (c *connection) queueError(request *request, err error, metadata ...hpack.HeaderField) {
+	fields := append(slices.Clip(c.statuses.encodeError(err)), metadata...)
+	c.queueHeaders(request.streamID, http2.FlagHeadersEndStream, "", fields)
 	if !request.isComplete {
 		_ = c.control.WriteRSTStream(request.streamID, http2.ErrCodeNo)
 	}

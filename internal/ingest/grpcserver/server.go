@@ -108,7 +108,7 @@ type Responder interface {
 
 // Response is the result of a successful call.
 type Response struct {
-	// Metadata has the response headers.
+	// Metadata has the response headers, also of a failure.
 	Metadata []hpack.HeaderField
 	Message  []byte
 }

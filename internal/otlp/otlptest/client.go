@@ -54,6 +54,7 @@ type Response struct {
 	RetryDelay    time.Duration
 	// Arrival is zero without the arrival header.
 	Arrival time.Time
+	Header  http.Header
 }
 
 // RequireStatus requires the gRPC code, a part of the message, and for OTLP/HTTP also httpStatus.
@@ -91,6 +92,7 @@ func (c Client) StartRequest(t testing.TB, encoding string, payload []byte) (wai
 			decode = decodeGRPCResponse
 		}
 		result := decode(t, response, body)
+		result.Header = response.Header
 		if arrival, err := strconv.ParseInt(response.Header.Get("Flowdedup-Arrival-Ms"), 10, 64); err == nil {
 			result.Arrival = time.UnixMilli(arrival)
 		}

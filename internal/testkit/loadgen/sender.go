@@ -91,9 +91,6 @@ func newAcknowledgement(getHeader func(name string) []string, body []byte) Respo
 	if values := getHeader(arrivalHeader); len(values) > 0 {
 		response.ArrivalMs, err = strconv.ParseInt(values[0], 10, 64)
 	}
-	if values := getHeader(attemptsHeader); len(values) > 0 && err == nil {
-		response.AttemptCount, err = strconv.Atoi(values[0])
-	}
 	if err == nil && len(body) > 0 {
 		message := ptraceotlp.NewExportResponse()
 		if body[0] == '{' {
@@ -105,6 +102,17 @@ func newAcknowledgement(getHeader func(name string) []string, body []byte) Respo
 	}
 	if err != nil {
 		return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse the acknowledgement: %w", err)}
+	}
+	return addAttemptCount(response, getHeader)
+}
+
+// addAttemptCount returns response with the value of attemptsHeader.
+func addAttemptCount(response Response, getHeader func(name string) []string) Response {
+	if values := getHeader(attemptsHeader); len(values) > 0 {
+		var err error
+		if response.AttemptCount, err = strconv.Atoi(values[0]); err != nil {
+			return Response{Outcome: OutcomeRejected, Err: fmt.Errorf("parse the header %s: %w", attemptsHeader, err)}
+		}
 	}
 	return response
 }

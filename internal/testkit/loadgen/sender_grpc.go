@@ -88,17 +88,18 @@ func (s *grpcSender) Send(ctx context.Context, connection int, body []byte) Resp
 	if s.token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.token)
 	}
-	var header metadata.MD
+	var header, trailer metadata.MD
 	var server peer.Peer
 	var reply []byte
-	err := s.connections[connection].Invoke(ctx, exportMethod, body, &reply, grpc.Header(&header), grpc.Peer(&server))
+	err := s.connections[connection].Invoke(ctx, exportMethod, body, &reply,
+		grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&server))
 	switch {
 	case err == nil:
 		return newAcknowledgement(header.Get, reply)
 	case server.Addr == nil: // gRPC sets the peer as soon as the call has a stream.
 		return Response{Outcome: OutcomeNotSent, Err: err}
 	default:
-		return classifyGRPCError(err)
+		return addAttemptCount(classifyGRPCError(err), trailer.Get)
 	}
 }
 

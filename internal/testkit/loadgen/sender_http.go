@@ -87,6 +87,6 @@ func classifyHTTPResponse(response *http.Response) Response {
 	case code < http.StatusInternalServerError:
 		return Response{Outcome: OutcomeRejected, Err: err}
 	default:
-		return Response{Outcome: OutcomeUnknown, Err: err}
+		return addAttemptCount(Response{Outcome: OutcomeUnknown, Err: err}, response.Header.Values)
 	}
 }
