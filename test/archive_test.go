@@ -235,8 +235,9 @@ func TestBadArchiveIsRefusedBeforeAnyChange(t *testing.T) {
 	for index, flag := range []string{"otlp-grpc", "otlp-http", "api", "peer", "seeds"} {
 		serve = append(serve, fmt.Sprintf("--%s=127.0.0.1:%d", flag, port+index))
 	}
+	commands := [][]string{{"up", fmt.Sprint("--base-port=", port)}, serve}
 	checkRefusal := func(secret, address, expected string) {
-		for _, arguments := range [][]string{{"up", fmt.Sprint("--base-port=", port)}, serve} {
+		for _, arguments := range commands {
 			arguments = append(arguments, "--data-dir", directory, "--archive-url", address)
 			output, err := exec.CommandContext(t.Context(), server.WrapBinary(secret), arguments...).CombinedOutput()
 			require.Error(t, err)
@@ -252,5 +253,6 @@ func TestBadArchiveIsRefusedBeforeAnyChange(t *testing.T) {
 	checkRefusal(harness.S3Secret, "file://relative/path", "absolute path")
 	checkRefusal(harness.S3Secret, "file://"+harness.GetBinary(t), "not a directory")
 	server.Kill()
+	commands = commands[:1] // The node of serve may be a member whose disk was replaced.
 	checkRefusal(harness.S3Secret, bucket, "is unavailable")
 }

@@ -11,15 +11,17 @@ import (
 	"flowdedup/internal/platform/objectstore"
 )
 
-// An archive that does not answer delays a restart by restartProbeTimeout.
+// An archive that does not answer delays a node with an empty directory by nodeProbeTimeout.
 const (
-	firstProbeTimeout   = 10 * time.Second
-	restartProbeTimeout = 2 * time.Second
+	newClusterProbeTimeout = 10 * time.Second
+	nodeProbeTimeout       = 2 * time.Second
 )
 
-// openArchive returns nil without --archive-url. An unavailable archive is an error only while dataDirectory is empty,
-// because it must not keep a member from restarting.
-func (f *nodeFlags) openArchive(ctx context.Context, dataDirectory string) (host.ObjectStore, error) {
+// openArchive returns nil without --archive-url. The archive must not keep a member from starting or rejoining. So it
+// is probed only while dataDirectory is empty. Only a wrong setting is then an error, unless createsCluster is true.
+func (f *nodeFlags) openArchive(
+	ctx context.Context, dataDirectory string, createsCluster bool,
+) (host.ObjectStore, error) {
 	if f.ArchiveURL == "" && f.ArchiveRetention != 0 {
 		return nil, errors.New("--archive-retention requires --archive-url")
 	} else if f.ArchiveURL == "" {
@@ -29,16 +31,17 @@ func (f *nodeFlags) openArchive(ctx context.Context, dataDirectory string) (host
 	if err != nil {
 		return nil, fmt.Errorf("--archive-url: %w", err)
 	}
-	entries, _ := os.ReadDir(dataDirectory) // The node reports an unreadable directory.
-	timeout, isRestart := firstProbeTimeout, len(entries) > 0
-	if isRestart {
-		timeout = restartProbeTimeout
+	if entries, _ := os.ReadDir(dataDirectory); len(entries) > 0 { // The node reports an unreadable directory.
+		return store, nil
+	}
+	timeout := nodeProbeTimeout
+	if createsCluster {
+		timeout = newClusterProbeTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = objectstore.CheckAccess(ctx, store)
-	if err == nil || isRestart && errors.Is(err, objectstore.ErrUnavailable) {
-		return store, nil
+	if err = objectstore.CheckAccess(ctx, store); err != nil && (createsCluster || objectstore.IsSettingError(err)) {
+		return nil, fmt.Errorf("--archive-url: %w", err)
 	}
-	return nil, fmt.Errorf("--archive-url: %w", err)
+	return store, nil
 }

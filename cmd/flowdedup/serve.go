@@ -115,7 +115,7 @@ func (c *serveCommand) AfterApply() error {
 func (c *serveCommand) Run(ctx context.Context) error {
 	logger, logWriter := c.newLogger()
 	defer logWriter.Flush(time.Second)
-	archive, err := c.openArchive(ctx, c.DataDirectory)
+	archive, err := c.openArchive(ctx, c.DataDirectory, false)
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.openArchive(ctx, config.DataDirectory); err != nil {
+	if _, err := c.openArchive(ctx, config.DataDirectory, true); err != nil {
 		return err
 	}
 	if err := c.runCluster(ctx, config); ctx.Err() == nil {

@@ -65,9 +65,8 @@ type Service struct {
 	skippedCount                 prometheus.Counter
 
 	mutex sync.Mutex
-	// uploaded and failure are those of state.ArchiveStatus. Only Run changes them.
-	uploaded []model.TimeRange
-	failure  string
+	// Each field of status has one writer, which may read it without mutex. Slices are replaced, and never modified.
+	status state.ArchiveStatus
 }
 
 // New registers the peer method.
@@ -75,6 +74,7 @@ func New(config Config) *Service {
 	factory := metric.NewFactory(config.Metrics, "flowdedup_archive_")
 	s := &Service{
 		config: config, uploadSlots: semaphore.NewWeighted(maxUploadCount), readSlots: semaphore.NewWeighted(maxReadCount),
+		status:        state.ArchiveStatus{URL: config.Objects.GetURL(), Retention: config.Retention},
 		uploadedBytes: factory.NewCounter("uploaded_bytes_total", "Size of the objects that this node has written."),
 		uploadedCount: factory.NewCounter("uploaded_objects_total", "Objects that this node has written."),
 		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that found an object missing or damaged."),
@@ -101,9 +101,7 @@ func (s *Service) GetStatus() *state.ArchiveStatus {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &state.ArchiveStatus{
-		URL: s.config.Objects.GetURL(), Retention: s.config.Retention, Uploaded: s.uploaded, Failure: s.failure,
-	}
+	return new(s.status)
 }
 
 // CheckURL returns an error unless s, which may be nil, accesses the archive of current.

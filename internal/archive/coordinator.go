@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,48 +40,58 @@ type uploadResponse struct {
 
 // Run coordinates the uploads and deletes expired objects while this node is the first of state.Archive.Nodes.
 func (s *Service) Run(ctx context.Context) error {
-	for deletedBefore := model.Time(0); host.Sleep(ctx, passInterval) == nil; {
-		current := s.config.View.GetState()
-		if !s.isCoordinator(current) {
-			s.setFailure(nil)
-			continue
-		}
-		err := s.uploadPendingPeriods(ctx, current)
-		if err == nil && deletedBefore < current.Archive.From {
-			err = s.deleteExpiredObjects(ctx, current)
-		}
-		if err == nil {
-			deletedBefore = current.Archive.From
+	var loops sync.WaitGroup
+	loops.Go(func() { s.runPasses(ctx, &s.status.Failure, s.uploadPendingPeriods) })
+	loops.Go(func() { s.runPasses(ctx, &s.status.DeletionFailure, s.deleteExpiredObjects) })
+	loops.Wait()
+	return nil
+}
+
+// runPasses repeats runPass while this node is the coordinator, and keeps its error in failure, a field of s.status.
+func (s *Service) runPasses(ctx context.Context, failure *string, runPass func(context.Context, *state.State) error) {
+	for host.Sleep(ctx, passInterval) == nil {
+		var err error
+		if current := s.config.View.GetState(); s.isCoordinator(current) {
+			err = runPass(ctx, current)
 		}
 		if ctx.Err() == nil {
-			s.setFailure(err)
+			s.setFailure(failure, err)
 		}
 	}
-	return nil
 }
 
 func (s *Service) isCoordinator(current *state.State) bool {
 	return s.CheckURL(current) == nil && slices.Index(current.Archive.Nodes, s.config.Node) == 0
 }
 
-func (s *Service) setFailure(err error) {
+// setFailure sets failure, a field of s.status, to the text of err, which may be nil.
+func (s *Service) setFailure(failure *string, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil && s.failure == "" {
-		s.config.Logger.Warn("cannot update the archive", "error", err)
+	if err != nil && *failure == "" {
+		s.config.Logger.Warn("cannot use the archive", "error", err)
 	}
-	s.failure = ""
+	*failure = ""
 	if err != nil {
-		s.failure = fmt.Sprintf("%.500s", err)
+		*failure = fmt.Sprintf("%.500s", err)
 	}
 }
 
 // deleteExpiredObjects spares the last expired period, which a running read may have chosen.
 func (s *Service) deleteExpiredObjects(ctx context.Context, current *state.State) error {
-	ctx, cancel := context.WithTimeout(ctx, uploadMargin)
+	spared := current.GetArchivePeriod(current.Archive.From - 1)
+	if s.status.DeletedBefore >= spared.From {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, getUploadTimeout(object{Period: spared}))
 	defer cancel()
-	end := current.GetArchivePeriod(current.Archive.From - 1).From
-	return s.config.Objects.DeleteBefore(ctx, getDirectory(current), formatTime(end))
+	if err := s.config.Objects.DeleteBefore(ctx, getDirectory(current), formatTime(spared.From)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.DeletedBefore = spared.From
+	return nil
 }
 
 // uploadPendingPeriods tries each final period once. The oldest is the most urgent, but alternates with the newest,
@@ -100,7 +111,7 @@ func (s *Service) uploadPendingPeriods(ctx context.Context, current *state.State
 			period = current.GetArchivePeriod(pending.To - 1)
 			pending.To = period.From
 		}
-		if slices.ContainsFunc(s.uploaded, period.Overlaps) {
+		if slices.ContainsFunc(s.status.Uploaded, period.Overlaps) {
 			continue
 		}
 		takesOldest = !takesOldest
@@ -109,7 +120,7 @@ func (s *Service) uploadPendingPeriods(ctx context.Context, current *state.State
 			s.addUploadedPeriod(period, current.Archive.Cursor)
 		} else if ctx.Err() == nil {
 			failure = err
-			s.setFailure(err)
+			s.setFailure(&s.status.Failure, err)
 		}
 	}
 	return failure
@@ -118,9 +129,8 @@ func (s *Service) uploadPendingPeriods(ctx context.Context, current *state.State
 func (s *Service) addUploadedPeriod(period model.TimeRange, cursor model.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.uploaded = slices.DeleteFunc(model.AddRange(s.uploaded, period), func(uploaded model.TimeRange) bool {
-		return uploaded.To <= cursor
-	})
+	isPassed := func(uploaded model.TimeRange) bool { return uploaded.To <= cursor }
+	s.status.Uploaded = slices.DeleteFunc(model.AddRange(s.status.Uploaded, period), isPassed)
 }
 
 // uploadPeriod uploads the logs before the indexes, so that an index implies the logs of its period.

@@ -64,6 +64,11 @@ func (n *Node) loadDirectory() error {
 	if err != nil {
 		return err
 	}
+	if n.hasMoved() || stored.IsRestored {
+		if err := files.syncTree(); err != nil {
+			n.config.Logger.Warn("cannot sync the copied data directory", "error", err)
+		}
+	}
 	if isInferred {
 		// The record can change before the node has joined, so a later start could not detect this move.
 		err = files.WriteLocation(stored)

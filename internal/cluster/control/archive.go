@@ -82,8 +82,8 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 		archive = *current.Archive
 	}
 	if len(urls) > 0 && !slices.Contains(urls, archive.URL) && (areAllKnown || !current.Archive.IsEnabled()) {
-		start := getArchiveStart(current)
-		archive = state.Archive{URL: urls[0], From: start, Cursor: start}
+		start, former := getArchiveStart(current), listFormerURLs(current.Archive, urls[0])
+		archive = state.Archive{URL: urls[0], From: start, Cursor: start, FormerURLs: former}
 	}
 	if archive.IsDisabled && len(urls) > 0 {
 		archive.IsDisabled = false
@@ -93,17 +93,28 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 		archive.IsDisabled = true
 	}
 	archive.Nodes = nil
+	var retention time.Duration
 	for node, status := range statuses {
-		if status.URL != archive.URL {
-			continue
+		if status.URL == archive.URL {
+			archive.Nodes, retention = append(archive.Nodes, node), max(retention, status.Retention)
+			archive.DeletedBefore = max(archive.DeletedBefore, min(status.DeletedBefore, archive.From))
 		}
-		if archive.Nodes == nil && areAllKnown {
-			archive.Retention = 0
-		}
-		archive.Nodes, archive.Retention = append(archive.Nodes, node), max(archive.Retention, status.Retention)
+	}
+	// Any member that has not reported a retention for this archive may have the longest one.
+	if retention > archive.Retention || retention > 0 && len(archive.Nodes) == len(current.Members) {
+		archive.Retention = retention
 	}
 	slices.Sort(archive.Nodes)
 	return &archive
+}
+
+// listFormerURLs returns state.Archive.FormerURLs for the archive at url, which succeeds replaced.
+func listFormerURLs(replaced *state.Archive, url string) []string {
+	if replaced == nil {
+		return nil
+	}
+	former := append(slices.Clone(replaced.FormerURLs), replaced.URL)
+	return slices.DeleteFunc(former, func(other string) bool { return other == url })
 }
 
 // getArchiveStart returns the start of the first period of which nothing is released or has format version 5.

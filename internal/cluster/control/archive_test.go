@@ -2,6 +2,7 @@ package control
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -88,6 +89,36 @@ func TestOnlyAllNodesDisableOrReplaceTheArchive(t *testing.T) {
 	f.setURL("b", "file:///second")
 	require.Equal(t, &state.Archive{
 		URL: "file:///second", Retention: 24 * time.Hour, Nodes: []model.NodeID{"a", "b"},
-		From: archiveOrigin + 5*minute, Cursor: archiveOrigin + 5*minute,
+		From: archiveOrigin + 5*minute, Cursor: archiveOrigin + 5*minute, FormerURLs: []string{"file:///first"},
 	}, f.runStep(time.Second, archiveOrigin+10*minute))
+	f.setURL("a", "file:///first")
+	f.setURL("b", "file:///first")
+	require.Equal(t, []string{"file:///second"}, f.runStep(time.Second, archiveOrigin+10*minute).FormerURLs)
+}
+
+func TestArchiveRetentionIsTheLongestThatAnyMemberLastReported(t *testing.T) {
+	for seed := range uint64(50) {
+		f, random := newArchiveFixture(), rand.New(rand.NewPCG(seed, 0))
+		lastReported := map[model.NodeID]time.Duration{"a": 24 * time.Hour, "b": 24 * time.Hour}
+		for range 50 {
+			id := []model.NodeID{"a", "b"}[random.IntN(2)]
+			f.current.Members[id].IsDown, f.nodes[id].status = false, state.NodeStatus{MemoryBudget: 1}
+			switch random.IntN(5) {
+			case 0:
+				f.current.Members[id].IsDown = true
+			case 1:
+				f.nodes[id].status.MemoryBudget = 0
+			case 2: // The node runs without --archive-url.
+			default:
+				f.setURL(id, "file:///first")
+				lastReported[id] = time.Duration(1+random.IntN(48)) * time.Hour
+				f.nodes[id].status.Archive.Retention = lastReported[id]
+			}
+			archive, longest := f.runStep(time.Second, archiveOrigin), max(lastReported["a"], lastReported["b"])
+			require.GreaterOrEqual(t, archive.Retention, longest, "seed %d", seed)
+			if len(archive.Nodes) == 2 {
+				require.Equal(t, longest, archive.Retention, "seed %d", seed)
+			}
+		}
+	}
 }

@@ -51,7 +51,7 @@ func updateErasures(current *state.State) {
 	hasExpired := func(e *model.Erasure) bool {
 		return e.WrittenBefore != 0 && current.Time.Sub(e.Time) > minErasureAge &&
 			current.Expiry.DeletedBefore > e.WrittenBefore.Add(current.Settings.Lookback) &&
-			(!current.Archive.IsEnabled() || current.Archive.From > e.WrittenBefore)
+			(current.Archive == nil || current.Archive.From > e.WrittenBefore)
 	}
 	if len(list) == 0 || !hasExpired(list[0]) && !slices.ContainsFunc(list, isDue) {
 		return

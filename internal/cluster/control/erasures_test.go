@@ -31,6 +31,8 @@ func TestErasureStaysUntilItsSpansHaveExpiredEverywhere(t *testing.T) {
 		*held = current.Erasures.List[0].WrittenBefore
 		require.Len(t, getErasures(), 1)
 	}
+	current.Archive.IsDisabled = true
+	require.Len(t, getErasures(), 1, "the archive can be enabled again")
 	current.Archive.From = current.Time
 	require.Empty(t, getErasures())
 	require.NoError(t, addErasure(current, model.Erasure{}))

@@ -23,6 +23,10 @@ type Archive struct {
 	// checkpoint segments from Cursor on.
 	From, Cursor model.Time
 	Missed       []model.TimeRange `cbor:",omitempty"`
+	// DeletedBefore is the time before which no period is known to have an object. It trails From.
+	DeletedBefore model.Time `cbor:",omitempty"`
+	// FormerURLs lists the archives that the cluster has replaced. It neither reads nor deletes their objects.
+	FormerURLs []string `cbor:",omitempty"`
 }
 
 // ArchiveStatus is the part of a heartbeat that only a node with an archive sends.
@@ -33,6 +37,10 @@ type ArchiveStatus struct {
 	Uploaded []model.TimeRange `cbor:",omitempty"`
 	// Failure is the error of the coordinator's last pass, or empty.
 	Failure string `cbor:",omitempty"`
+	// DeletedBefore is Archive.DeletedBefore as the node knows it from its own deletions, and DeletionFailure the error of
+	// its last attempt as a coordinator.
+	DeletedBefore   model.Time `cbor:",omitempty"`
+	DeletionFailure string     `cbor:",omitempty"`
 }
 
 // IsEnabled reports whether a, which may be nil, receives uploads.

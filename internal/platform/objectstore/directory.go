@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -57,7 +58,7 @@ func (s *directoryStore) runOperation(ctx context.Context, operation func() erro
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		return fmt.Errorf("%s is %w: %w", s.root, ErrUnavailable, ctx.Err())
+		return fmt.Errorf("%s is unavailable: %w", s.root, ctx.Err())
 	}
 }
 
@@ -89,7 +90,7 @@ func (s *directoryStore) checkSpace(size int64) error {
 	if err != nil || usage.TotalBytes == 0 || usage.AvailBytes >= reserve+uint64(size) {
 		return nil // Not every file system reports its usage.
 	}
-	return fmt.Errorf("%s is %w: its file system has %s free, and the archive leaves %s", s.root, ErrUnavailable,
+	return fmt.Errorf("%s is unavailable: its file system has %s free, and the archive leaves %s", s.root,
 		humanize.IBytes(usage.AvailBytes), humanize.IBytes(reserve))
 }
 
@@ -131,17 +132,20 @@ func (s *directoryStore) ReadRange(ctx context.Context, name string, offset int6
 func (s *directoryStore) DeleteBefore(ctx context.Context, directory, base string) error {
 	return s.runOperation(ctx, func() error {
 		names, err := s.disk.List(s.disk.PathJoin(s.root, directory))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
 		for _, name := range names {
-			if name < base && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-				err = s.disk.Remove(s.disk.PathJoin(s.root, directory, name))
+			if name >= base || ctx.Err() != nil {
+				continue
+			}
+			if failure := s.disk.Remove(s.disk.PathJoin(s.root, directory, name)); !errors.Is(failure, fs.ErrNotExist) {
+				err = cmp.Or(err, failure)
 			}
 		}
 		if err == nil && len(names) > 0 && slices.Max(names) < base {
 			_ = s.disk.Remove(s.disk.PathJoin(s.root, directory)) // It fails if a write has begun meanwhile.
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
+		return cmp.Or(err, ctx.Err())
 	})
 }

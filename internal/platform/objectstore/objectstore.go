@@ -10,15 +10,29 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minio-go/v7"
 
 	"flowdedup/internal/platform/host"
 )
 
-// ErrUnavailable marks a failure that does not show a wrong URL or credential, such as a timeout.
-var ErrUnavailable = errors.New("unavailable")
+// settingErrorCodes lists the codes with which S3 answers a wrong URL, region or credential.
+var settingErrorCodes = []string{
+	minio.AccessDenied, minio.AuthorizationHeaderMalformed, minio.InvalidAccessKeyID, minio.NoSuchBucket,
+	minio.SignatureDoesNotMatch, "InvalidToken", "PermanentRedirect",
+}
+
+// IsSettingError reports whether err, from CheckAccess, shows a wrong URL or credential. Any other error, such as a
+// timeout, a quota or a wrong clock, can end without a change of the node's options.
+func IsSettingError(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return isFromS3(response) && slices.Contains(settingErrorCodes, response.Code) ||
+		errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
+}
 
 // Open returns the store at address, which is file:///DIRECTORY or s3://BUCKET/PREFIX, without accessing it. S3 is
 // configured only by the variables that getVariable returns.
@@ -38,12 +52,12 @@ func Open(address string, getVariable func(name string) string) (host.ObjectStor
 	return nil, fmt.Errorf("%q is neither file:///DIRECTORY, with an absolute path, nor s3://BUCKET/PREFIX", address)
 }
 
-// CheckAccess writes, reads, lists and deletes an object. While store is unavailable, it tries again until ctx ends.
+// CheckAccess writes, reads, lists and deletes an object. It tries again until ctx ends or IsSettingError is true.
 func CheckAccess(ctx context.Context, store host.ObjectStore) error {
 	const retryDelay = 500 * time.Millisecond
 	directory := "check-" + rand.Text()
 	err := checkDirectory(ctx, store, directory)
-	for errors.Is(err, ErrUnavailable) && host.Sleep(ctx, retryDelay) == nil {
+	for err != nil && !IsSettingError(err) && host.Sleep(ctx, retryDelay) == nil {
 		if next := checkDirectory(ctx, store, directory); next == nil || ctx.Err() == nil {
 			err = next
 		}
@@ -53,12 +67,12 @@ func CheckAccess(ctx context.Context, store host.ObjectStore) error {
 
 func checkDirectory(ctx context.Context, store host.ObjectStore, directory string) error {
 	name := directory + "/0"
-	err := store.PutObject(ctx, name, 1, func(output io.Writer) error {
-		_, err := output.Write([]byte{0})
+	err := store.PutObject(ctx, name, 2, func(output io.Writer) error {
+		_, err := output.Write([]byte{0, 0})
 		return err
 	})
 	if err == nil {
-		_, err = store.ReadRange(ctx, name, 0, 1)
+		_, err = store.ReadRange(ctx, name, 1, 1) // A server that ignores Range fails only for an offset above 0.
 	}
 	if err == nil {
 		err = store.DeleteBefore(ctx, directory, "1")

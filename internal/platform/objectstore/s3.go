@@ -3,6 +3,7 @@ package objectstore
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -67,36 +68,64 @@ func openBucket(bucket, prefix string, getVariable func(string) string) (host.Ob
 
 func (s *bucketStore) GetURL() string { return "s3://" + path.Join(s.bucket, s.prefix) }
 
+// isFromS3 is false for a response of a proxy, for whose status minio-go invents a code such as NoSuchKey.
+func isFromS3(response minio.ErrorResponse) bool {
+	return response.XMLName.Local == "Error" || response.RequestID != ""
+}
+
 // describeError returns nil for a nil err.
 func (s *bucketStore) describeError(action, name string, err error) error {
 	response := minio.ToErrorResponse(err)
 	switch status := response.StatusCode; {
 	case err == nil:
 		return nil
-	case response.Code == minio.NoSuchKey:
-		err = errMissing
+	case status == 0:
+		// io.EOF would mean the end of the object, and not that of the connection.
+		err = fmt.Errorf("%s is unavailable: %s", s.client.EndpointURL(), err.Error())
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		err = errTruncated
-	case status == 0 || status >= http.StatusInternalServerError || status == http.StatusTooManyRequests:
-		err = fmt.Errorf("%s is %w: %w", s.client.EndpointURL(), ErrUnavailable, err)
+	case !isFromS3(response):
+		err = fmt.Errorf("%s is unavailable: it answers %d without an S3 error", s.client.EndpointURL(), status)
+	case response.Code == minio.NoSuchKey:
+		err = errMissing
 	default:
 		err = fmt.Errorf("%s answers %d %s: %w", s.client.EndpointURL(), status, response.Code, err)
 	}
 	return fmt.Errorf("%s %s/%s: %w", action, s.GetURL(), name, err)
 }
 
-func (s *bucketStore) PutObject(ctx context.Context, name string, size int64, write func(io.Writer) error) error {
-	input, output := io.Pipe()
-	defer input.Close()
-	defer context.AfterFunc(ctx, func() { input.CloseWithError(ctx.Err()) })()
-	go func() { output.CloseWithError(write(output)) }()
-	// The content has checksums of its own, and signing it would cost more than the rest of the upload.
-	options := minio.PutObjectOptions{DisableContentSha256: true, DisableMultipart: size <= maxSingleUploadSize}
-	if !options.DisableMultipart {
-		options.PartSize = partSize
+func (s *bucketStore) PutObject(ctx context.Context, name string, size int64, write func(io.Writer) error) (err error) {
+	// Signing the content would cost more than the rest of the upload.
+	key, options := path.Join(s.prefix, name), minio.PutObjectOptions{DisableContentSha256: true}
+	if size <= maxSingleUploadSize && s.client.EndpointURL().Scheme == "http" {
+		// Without TLS, only this header makes the store refuse content that is damaged in transit.
+		checksum, content := minio.ChecksumCRC32C.Hasher(), openPipe(ctx, write)
+		if _, err := io.Copy(checksum, content); err != nil {
+			return fmt.Errorf("write %s/%s: %w", s.GetURL(), name, err)
+		}
+		encoded := base64.StdEncoding.EncodeToString(checksum.Sum(nil))
+		options.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): encoded}
 	}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), input, size, options)
+	input := openPipe(ctx, write)
+	defer input.Close()
+	if size <= maxSingleUploadSize {
+		_, err = s.client.PutObject(ctx, s.bucket, key, input, size, "", "", options)
+	} else {
+		options.PartSize, options.SendContentMd5 = partSize, true
+		_, err = s.client.Client.PutObject(ctx, s.bucket, key, input, size, options)
+	}
 	return s.describeError("write", name, err)
+}
+
+// openPipe returns the output of write. A read fails once ctx has ended, even if write hangs.
+func openPipe(ctx context.Context, write func(io.Writer) error) io.ReadCloser {
+	input, output := io.Pipe()
+	stop := context.AfterFunc(ctx, func() { output.CloseWithError(ctx.Err()) })
+	go func() {
+		defer stop()
+		output.CloseWithError(write(output))
+	}()
+	return input
 }
 
 func (s *bucketStore) ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error) {
@@ -104,32 +133,38 @@ func (s *bucketStore) ReadRange(ctx context.Context, name string, offset int64, 
 	if err := options.SetRange(offset, offset+int64(size)-1); err != nil {
 		return nil, err
 	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
+	body, info, header, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
 	if err != nil {
 		return nil, s.describeError("read", name, err)
 	}
 	defer body.Close()
+	// RFC 9110, section 14.2, lets a server ignore Range and send the whole object.
+	contentRange := header.Get("Content-Range")
+	isWhole := contentRange == "" && (info.Size < 0 || info.Size > int64(size))
+	if isWhole && offset > 0 || contentRange != "" && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+		return nil, fmt.Errorf("read %s/%s: %s ignores the Range header: Content-Range is %q for offset %d", s.GetURL(), name,
+			s.client.EndpointURL(), contentRange, offset)
+	}
 	// S3 shortens a range that ends beyond the object. info.Size is the Content-Length, or -1.
 	if 0 <= info.Size && info.Size < int64(size) {
 		return nil, fmt.Errorf("read %s/%s: %w", s.GetURL(), name, errTruncated)
 	}
 	data := make([]byte, size)
 	_, err = io.ReadFull(body, data)
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF // The connection has ended, not the object.
-	}
 	return data, s.describeError("read", name, err)
 }
 
-func (s *bucketStore) DeleteBefore(ctx context.Context, directory, base string) error {
+// DeleteBefore reads the whole listing, because not every store sorts it.
+func (s *bucketStore) DeleteBefore(ctx context.Context, directory, base string) (failure error) {
 	prefix := path.Join(s.prefix, directory) + "/"
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
-		if object.Err != nil || object.Key >= prefix+base {
-			return s.describeError("list", directory, object.Err)
+		if object.Err != nil || ctx.Err() != nil {
+			return cmp.Or(failure, s.describeError("list", directory, cmp.Or(object.Err, ctx.Err())))
 		}
-		if err := s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{}); err != nil {
-			return s.describeError("delete", path.Join(directory, path.Base(object.Key)), err)
+		if object.Key < prefix+base {
+			err := s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{})
+			failure = cmp.Or(failure, s.describeError("delete", path.Join(directory, path.Base(object.Key)), err))
 		}
 	}
-	return s.describeError("list", directory, ctx.Err())
+	return cmp.Or(failure, s.describeError("list", directory, ctx.Err()))
 }

@@ -1,9 +1,12 @@
 package objectstore
 
 import (
+	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -32,6 +35,16 @@ func serveObject(writer http.ResponseWriter, request *http.Request) {
 	http.ServeContent(writer, request, "", time.Unix(1, 0), strings.NewReader("0123456789"))
 }
 
+func writeS3Error(writer http.ResponseWriter, status int, code string) {
+	writer.WriteHeader(status)
+	_, _ = fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
+}
+
+func writeDigits(output io.Writer) error {
+	_, err := io.WriteString(output, "123456789")
+	return err
+}
+
 func TestReadBeyondTheEndOfAnS3ObjectGivesEOF(t *testing.T) {
 	t.Parallel()
 	store := openMockBucket(t, serveObject)
@@ -41,7 +54,6 @@ func TestReadBeyondTheEndOfAnS3ObjectGivesEOF(t *testing.T) {
 	for _, offset := range []int64{7, 10, 1 << 40} {
 		_, err := store.ReadRange(t.Context(), "object", offset, 4)
 		require.ErrorIs(t, err, io.EOF, "offset %d", offset)
-		require.NotErrorIs(t, err, ErrUnavailable, "offset %d", offset)
 	}
 }
 
@@ -58,7 +70,7 @@ func TestInterruptedS3ResponseDoesNotGiveEOF(t *testing.T) {
 			}
 		})
 		_, err := store.ReadRange(t.Context(), "object", 0, 4)
-		require.ErrorIs(t, err, ErrUnavailable, "response %q", response)
+		require.ErrorContains(t, err, "is unavailable", "response %q", response)
 		require.NotErrorIs(t, err, io.EOF, "response %q", response)
 	}
 }
@@ -75,11 +87,93 @@ func TestAccessCheckRequiresThatAMissingObjectIsReportedAsMissing(t *testing.T) 
 		case strings.HasSuffix(request.URL.Path, "/0"):
 			serveObject(writer, request)
 		default:
-			writer.WriteHeader(int(missingStatus.Load()))
+			status := int(missingStatus.Load())
+			writeS3Error(writer, status, map[int]string{403: "AccessDenied", 404: "NoSuchKey"}[status])
 		}
 	})
 	missingStatus.Store(http.StatusNotFound)
 	require.NoError(t, CheckAccess(t.Context(), store))
 	missingStatus.Store(http.StatusForbidden)
 	require.ErrorContains(t, CheckAccess(t.Context(), store), "s3:ListBucket")
+}
+
+func TestNotFoundOfAProxyIsNoMissingObject(t *testing.T) {
+	t.Parallel()
+	_, err := openMockBucket(t, http.NotFound).ReadRange(t.Context(), "object", 0, 1)
+	require.ErrorContains(t, err, "404 without an S3 error")
+	require.NotErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestResponseForAnotherRangeIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, servedRange := range []string{"", "bytes=0-3"} {
+		store := openMockBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+			request.Header.Set("Range", servedRange)
+			serveObject(writer, request)
+		})
+		_, err := store.ReadRange(t.Context(), "object", 2, 4)
+		require.ErrorContains(t, err, "ignores the Range header")
+	}
+}
+
+func TestOnlyAWrongURLOrCredentialIsASettingError(t *testing.T) {
+	t.Parallel()
+	for _, response := range []struct {
+		status     int
+		code       string
+		isExpected bool
+	}{
+		{403, "InvalidAccessKeyId", true},
+		{403, "SignatureDoesNotMatch", true},
+		{404, "NoSuchBucket", true},
+		{403, "RequestTimeTooSkewed", false},
+		{403, "QuotaExceeded", false},
+		{400, "XMinioAdminBucketQuotaExceeded", false},
+		{400, "RequestTimeout", false},
+		{400, "ExpiredToken", false},
+		{403, "", false},
+		{404, "", false},
+	} {
+		store := openMockBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
+			if response.code == "" {
+				writer.WriteHeader(response.status)
+			} else {
+				writeS3Error(writer, response.status, response.code)
+			}
+		})
+		err := store.PutObject(t.Context(), "object", 9, writeDigits)
+		require.Error(t, err)
+		require.Equal(t, response.isExpected, IsSettingError(err), "%v", err)
+	}
+}
+
+func TestUploadWithoutTLSHasAChecksum(t *testing.T) {
+	t.Parallel()
+	received := make(chan string, 1)
+	store := openMockBucket(t, func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		received <- request.Header.Get("X-Amz-Checksum-Crc32c") + " " + string(body)
+	})
+	require.NoError(t, store.PutObject(t.Context(), "object", 9, writeDigits))
+	require.Equal(t, "4waSgw== 123456789", <-received) // 0xE3069283 is the check value of CRC-32C.
+}
+
+func TestDeletionCoversAnUnsortedListingAndContinuesAfterAnError(t *testing.T) {
+	t.Parallel()
+	deleted := make(chan string, 4)
+	store := openMockBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch base := path.Base(request.URL.Path); {
+		case request.Method != http.MethodDelete:
+			const entry = "<Contents><Key>prefix/a/%d</Key></Contents>"
+			_, _ = fmt.Fprintf(writer, "<ListBucketResult>"+strings.Repeat(entry, 4)+"</ListBucketResult>", 7, 1, 9, 2)
+		case base == "1":
+			writeS3Error(writer, http.StatusForbidden, "AccessDenied")
+		default:
+			deleted <- base
+			writer.WriteHeader(http.StatusNoContent)
+		}
+	})
+	require.ErrorContains(t, store.DeleteBefore(t.Context(), "a", "5"), "prefix/a/1")
+	require.Len(t, deleted, 1)
+	require.Equal(t, "2", <-deleted)
 }

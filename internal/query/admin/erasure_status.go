@@ -137,11 +137,7 @@ func listRemainders(current *state.State, erasures []*model.Erasure) []string {
 	for _, erasure := range erasures {
 		remainders = append(remainders, listFilterRemainders(current, erasure, tagKeys)...)
 	}
-	latest := erasures[len(erasures)-1].Time.Add(current.Settings.Window)
-	if archive := current.Archive; archive != nil && (archive.IsDisabled || archive.From <= latest) {
-		remainders = append(remainders, fmt.Sprintf("The objects in the archive %s, until they expire at about %s. "+
-			"Reads from it omit the erased content.", archive.URL, latest.Add(archive.Retention).Truncate(time.Second)))
-	}
+	remainders = append(remainders, listArchiveRemainders(current, erasures[len(erasures)-1])...)
 	if current.Version4From > current.Expiry.DeletedBefore {
 		remainders = append(remainders, fmt.Sprintf("Traces from before %s, which format version 3 stored in the database "+
 			"itself, until it has compacted them.", current.Version4From))
