@@ -10,9 +10,6 @@ import (
 	"flowdedup/internal/platform/notify"
 )
 
-// maxRequestDiskPercent is the disk usage at which a node refuses requests.
-const maxRequestDiskPercent = 80
-
 // checkAdmission returns the reason for which the cluster or this node refuses every request, if any.
 func (p *pipeline) checkAdmission() error {
 	if state := p.node.metadata.GetState(); state.Refusal != "" {
@@ -48,15 +45,14 @@ func (p *pipeline) getLoad() admission.Load {
 
 // getUsageReport returns state.NodeStatus.Usage. logBytes includes the checkpoints.
 func (p *pipeline) getUsageReport(logBytes int64, assembler assembly.Status) *quota.Report {
-	report, diskLimit := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load().getLimit()
-	freeBytes := max(diskLimit*maxRequestDiskPercent/100-p.disk.latest.Load().usedBytes, 1)
+	report, disk := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load()
+	freeBytes, fills := max(disk.getRequestBytes(), 1), disk.getFills()
 	// If small logs lack space, something else has filled the disk.
 	if logBytes > p.node.DiskBudget/100 {
 		report.LogFill = float64(logBytes) / float64(logBytes+freeBytes)
 	}
 	report.MemoryFill = float64(assembler.MemoryBytes) / float64(assembler.MemoryLimit)
-	report.StoreCapacity = float64(min(p.node.DiskBudget/storeDiskDivisor, diskLimit))
-	report.StoreFill = float64(p.node.consensus.GetStoredBytes()) / max(report.StoreCapacity, 1)
+	report.StoreCapacity, report.StoreFill, report.DiskFill = fills.StoreCapacity, fills.StoreFill, fills.DiskFill
 	report.AreLinksBehind = p.materializer.AreLinksBehind()
 	report.CoreCount = p.node.Gate.GetCoreCount()
 	return &report

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"flowdedup/internal/cluster/consensus"
+	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/platform/metric"
 )
 
@@ -20,10 +21,17 @@ const (
 	maxFileSystemReserve = 1 << 30
 	// writeMargin is for the Raft commands that the shards' leaders admit at the same time.
 	writeMargin = 16 << 20
+	// peakInterval exceeds the time between two steps of the cursor, at each of which streams are released.
+	peakInterval = 30 * time.Second
 )
 
-// diskUsage is the size of a node's files. usedBytes includes streamBytes.
-type diskUsage struct{ usedBytes, streamBytes int64 }
+// diskUsage is the size of a node's files.
+type diskUsage struct {
+	// usedBytes includes streamBytes and storeBytes.
+	usedBytes, streamBytes, storeBytes int64
+	// owedBytes is the node's part of state.State.OwedBytes.
+	owedBytes int64
+}
 
 // diskSample is one measurement of a node's disk.
 type diskSample struct {
@@ -33,11 +41,14 @@ type diskSample struct {
 	fileSystem vfs.DiskUsage
 	// margin is free space that the file system keeps in addition to the reserve.
 	margin int64
+	// streamPeaks has the highest streamBytes since peakStart, and in the peakInterval before it.
+	streamPeaks [2]int64
+	peakStart   time.Time
 }
 
 // A disk has a reserve, for the writes that release space or cannot be refused: indexes, checkpoints, Raft's own state
 // and compactions. Each other writer stops when only a part of the reserve is left. Storing outlasts the streams,
-// because they are released only after it.
+// because they are released only after it. For the same reason, requests also leave the space of the owed records.
 type reserveDivisor int64
 
 const (
@@ -51,6 +62,11 @@ const (
 // programs may fill the file system, so it has a reserve of its own.
 func (s *diskSample) getFreeBytes(divisor reserveDivisor) (inBudget, onFileSystem int64) {
 	inBudget = s.budget - s.usedBytes - s.budget/5/int64(divisor)
+	if divisor >= storingDivisor {
+		// If owedBytes was too low, the streams have taken a part of the store's budget, and only storing releases them.
+		inBudget = max(inBudget, s.budget/storeDiskDivisor-s.storeBytes+s.budget/5/int64(storingDivisor)-
+			s.budget/5/int64(divisor))
+	}
 	if s.fileSystem.TotalBytes == 0 {
 		return inBudget, inBudget
 	}
@@ -73,6 +89,36 @@ func (s *diskSample) checkSpace(divisor reserveDivisor) error {
 			humanize.IBytes(s.fileSystem.AvailBytes), humanize.IBytes(s.fileSystem.AvailBytes+uint64(-onFileSystem)))
 	}
 	return nil
+}
+
+// getReservedBytes returns the part of owedBytes that fits in the store's budget.
+func (s *diskSample) getReservedBytes() int64 {
+	return min(s.owedBytes, max(s.getLimit()/storeDiskDivisor-s.storeBytes, 0))
+}
+
+// getRequestBytes returns the space that is left for requests. The owed records may take half of the reserve.
+func (s *diskSample) getRequestBytes() int64 {
+	return min(min(s.getFreeBytes(requestDivisor)), min(s.getFreeBytes(streamCopyDivisor))-s.getReservedBytes())
+}
+
+// checkRequestSpace fails if getRequestBytes is negative.
+func (s *diskSample) checkRequestSpace() error {
+	if err := s.checkSpace(requestDivisor); err != nil || s.getRequestBytes() >= 0 {
+		return err
+	}
+	return fmt.Errorf("the node uses %s of %s, and reserves %s until its acknowledged spans are stored",
+		humanize.IBytes(uint64(s.usedBytes)), humanize.IBytes(uint64(s.getLimit())),
+		humanize.IBytes(uint64(s.getReservedBytes())))
+}
+
+// getFills returns a report with StoreCapacity, StoreFill and DiskFill.
+func (s *diskSample) getFills() quota.Report {
+	capacity := float64(min(s.budget/storeDiskDivisor, s.getLimit()))
+	freeBytes := s.getRequestBytes() - max(s.streamPeaks[0], s.streamPeaks[1], s.streamBytes) + s.streamBytes
+	return quota.Report{
+		StoreCapacity: capacity, StoreFill: float64(s.storeBytes) / max(capacity, 1),
+		DiskFill: 1 - float64(freeBytes)/float64(max(s.getLimit(), 1)),
+	}
 }
 
 // getLimit returns the budget, or the space that the node could use on the file system if that is less.
@@ -138,11 +184,16 @@ func (m *diskMonitor) updateStoreSpace(store *consensus.Service, used diskUsage)
 
 func (m *diskMonitor) takeSample(used diskUsage) {
 	usage, _ := m.config.Host.Disk.GetDiskUsage(m.config.Directory) // Package stream detects a failed disk.
-	m.latest.Store(&diskSample{budget: m.config.DiskBudget, diskUsage: used, fileSystem: usage, margin: writeMargin})
+	sample := *cmp.Or(m.latest.Load(), &diskSample{budget: m.config.DiskBudget, margin: writeMargin})
+	if time.Since(sample.peakStart) >= peakInterval {
+		sample.streamPeaks, sample.peakStart = [2]int64{0, sample.streamPeaks[0]}, time.Now()
+	}
+	sample.diskUsage, sample.fileSystem, sample.streamPeaks[0] = used, usage, max(sample.streamPeaks[0], used.streamBytes)
+	m.latest.Store(&sample)
 }
 
 // checkRequestSpace fails while the node must refuse its own clients.
-func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkSpace(requestDivisor) }
+func (m *diskMonitor) checkRequestSpace() error { return m.latest.Load().checkRequestSpace() }
 
 // checkReplicaSpace fails while the node must also refuse other nodes' records.
 func (m *diskMonitor) checkReplicaSpace() error { return m.latest.Load().checkSpace(streamCopyDivisor) }
@@ -157,7 +208,14 @@ func (m *diskMonitor) checkCopySpace(streamBytes int64, isUrgent bool) error {
 	if isUrgent {
 		return sample.checkSpace(streamCopyDivisor)
 	}
-	return sample.checkSpace(requestDivisor)
+	return sample.checkRequestSpace()
+}
+
+// getKeepHeadroom implements materialize.Config.GetKeepHeadroom.
+func (m *diskMonitor) getKeepHeadroom() int64 {
+	sample := m.latest.Load()
+	fills := sample.getFills()
+	return int64(fills.GetKeepHeadroom() * float64(sample.getLimit()))
 }
 
 // getUsagePercent returns state.NodeStatus.DiskUsagePercent.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"flowdedup/internal/archive"
@@ -133,7 +134,7 @@ func (p *pipeline) createMaterializer(clients query.Clients) {
 		MemoryBudget: n.MemoryBudget / fetchMemoryDivisor, ObserveTrace: p.usage.RecordStoredTrace,
 		ObserveKeptBytes: p.usage.RecordKeptBytes, ArchiveLinks: p.newArchiveLinks(clients.Registry),
 		Registry: p.registry, Shards: clients.Registry, Index: clients.Assembly, Streams: p.streams,
-		Rejected:         p.rejected,
+		Rejected: p.rejected, GetKeepHeadroom: p.disk.getKeepHeadroom,
 		ShapeIndexBudget: n.MemoryBudget / shapeMemoryDivisor, Disk: n.Host.Disk, ScratchDirectory: n.getPath("scratch"),
 		Metadata: n.metadata, FlushExport: flushExport, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	})
@@ -246,10 +247,16 @@ func (p *pipeline) recordRejection(rejection usage.Rejection) {
 }
 
 func (p *pipeline) getDiskUsage() diskUsage {
-	streamBytes := p.streams.GetStatus().StoredBytes
-	usedBytes := streamBytes + p.assembler.GetStatus().CheckpointBytes + p.node.consensus.GetStoredBytes() +
+	usage := diskUsage{streamBytes: p.streams.GetStatus().StoredBytes, storeBytes: p.node.consensus.GetStoredBytes()}
+	usage.usedBytes = usage.streamBytes + usage.storeBytes + p.assembler.GetStatus().CheckpointBytes +
 		p.registry.GetScratchBytes()
-	return diskUsage{usedBytes: usedBytes, streamBytes: streamBytes}
+	current := p.node.metadata.GetState()
+	for _, shard := range current.Shards {
+		if slices.Contains(shard.Voters, p.node.ID) {
+			usage.owedBytes += current.OwedBytes / int64(len(current.Shards))
+		}
+	}
+	return usage
 }
 
 // getAssemblyBudget returns assembly's share of memoryBudget. A small budget must first cover what does not shrink with

@@ -33,11 +33,16 @@ func (o observedNodes) isStoreFull(group state.Group) bool {
 	return o.hasMajority(group, func(status *state.NodeStatus) bool { return status.IsStoreFull })
 }
 
+// isStoringPaused reports whether a majority of the replicas of group has NodeStatus.IsStoringPaused.
+func (o observedNodes) isStoringPaused(group state.Group) bool {
+	return o.hasMajority(group, func(status *state.NodeStatus) bool { return status.IsStoringPaused })
+}
+
 // observeSpaceShortage reports whether a majority of the replicas of shard has had NodeStatus.IsStoringPaused within
 // spaceRecoveryDelay.
 func (c *Controller) observeSpaceShortage(current *state.State, shard model.Shard, now time.Duration) bool {
 	observed := c.observeShard(shard)
-	if c.nodes.hasMajority(current.Shards[shard], func(status *state.NodeStatus) bool { return status.IsStoringPaused }) {
+	if c.nodes.isStoringPaused(current.Shards[shard]) {
 		observed.keepsLeaderUntil = now + spaceRecoveryDelay
 	}
 	return now < observed.keepsLeaderUntil

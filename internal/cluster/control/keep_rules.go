@@ -14,8 +14,8 @@ import (
 const (
 	// maxKeepHistory bounds the rules that every node holds, with the ended ones.
 	maxKeepHistory = 256
-	// KeepRules.IsPaused is set and cleared at these values of quota.Report.StoreFill. Services are limited from 0.8 on.
-	keepPauseFill, keepResumeFill = 0.7, 0.65
+	// keepResumeHeadroom is the quota.Report.GetKeepHeadroom at which KeepRules.IsPaused is cleared.
+	keepResumeHeadroom = 0.025
 )
 
 // KeepRuleChange adds the rule Name or, if Filter is empty, removes it. The caller has validated its fields.
@@ -96,17 +96,19 @@ func addKeepRule(
 	return nil
 }
 
-// updateKeepRules pauses the rules before their traces can fill a store, and drops those that no log or listing needs.
+// updateKeepRules pauses the rules before their traces can fill a disk, and drops those that no log or listing needs.
 func (c *Controller) updateKeepRules(current *state.State) {
 	if current.KeepRules == nil {
 		return
 	}
 	rules := editKeepRules(current)
-	maxFill := keepPauseFill
+	minHeadroom := 0.0
 	if rules.IsPaused {
-		maxFill = keepResumeFill
+		minHeadroom = keepResumeHeadroom
 	}
-	isFilled := func(status *state.NodeStatus) bool { return status.Usage != nil && status.Usage.StoreFill > maxFill }
+	isFilled := func(status *state.NodeStatus) bool {
+		return status.Usage != nil && status.Usage.GetKeepHeadroom() < minHeadroom
+	}
 	rules.IsPaused = slices.ContainsFunc(current.Shards, func(shard state.Group) bool {
 		return c.nodes.hasMajority(shard, isFilled)
 	})

@@ -34,6 +34,9 @@ func (c *Controller) updateRefusal(state *state.State, now time.Duration) {
 
 // findFullBudget returns the reason for refusal if a byte budget is exhausted, or "".
 func (c *Controller) findFullBudget(state *state.State) string {
+	if slices.ContainsFunc(state.Shards, c.nodes.isStoringPaused) {
+		return "storing waits for disk space"
+	}
 	if slices.ContainsFunc(state.Shards, c.nodes.isStoreFull) {
 		return "the store is at its byte budget"
 	}

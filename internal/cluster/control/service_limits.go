@@ -6,6 +6,7 @@ import (
 
 	"flowdedup/internal/cluster/quota"
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/model"
 )
 
 // ServiceLimitChange is an operator's choice for one service.
@@ -65,10 +66,15 @@ func (c *Controller) updateServiceLimits(current *state.State) {
 	}
 	c.hasUsage, report.Deliveries, c.deliveries = true, c.deliveries, nil
 	previous := maps.Clone(current.ServiceLimits)
-	current.ServiceHistory = c.quotas.UpdateLimits(quota.Input{
+	input := quota.Input{
 		Time: current.Time, Settings: current.Settings, Retention: current.Limits.Retention, Cursor: current.Cursor,
 		IsStoringBehind: current.IsBehind() && current.IsLagInStoring(), Snapshot: current.ServiceHistory, Report: report,
-	}, current.ServiceLimits)
+		CompleteCursor: current.CompleteCursor, OwedBytes: current.OwedBytes,
+	}
+	current.ServiceHistory = c.quotas.UpdateLimits(input, current.ServiceLimits)
+	if current.AllowsFormat(model.FormatVersion7) {
+		current.OwedBytes = c.quotas.GetOwedBytes(input)
+	}
 	for name, limit := range state.DiffMaps(previous, current.ServiceLimits) {
 		if limit.IsActive() != previous[name].IsActive() {
 			c.logger.Warn("a service's limit changed", "service", name, "is_limited", limit.IsActive(),

@@ -35,6 +35,8 @@ func (s *Service) registerMetrics() {
 		func(state *state.State) float64 { return metric.ConvertBool(state.Refusal != "") })
 	addGauge("cluster_max_span_rate", "Spans per second that each node may accept while decisions lag, or 0.",
 		func(state *state.State) float64 { return state.MaxSpanRate })
+	addGauge("cluster_owed_bytes", "Estimated size of one replica of the records that the acknowledged spans will add.",
+		func(state *state.State) float64 { return float64(state.OwedBytes) })
 	addGauge("cluster_limited_services", "Services whose spans are rejected by their limits.",
 		func(state *state.State) float64 { return float64(len(state.ListLimitedServices())) })
 	factory.AddGaugeVector("service_limited", "1 for each service whose spans are rejected by its limit.",

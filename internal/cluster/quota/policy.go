@@ -28,12 +28,14 @@ type Input struct {
 	Time      model.Time
 	Settings  model.Settings
 	Retention time.Duration
-	// Cursor is the window start before which everything is stored.
-	Cursor model.Time
+	// Cursor is the window start before which everything is stored, and CompleteCursor that of the complete flows.
+	Cursor, CompleteCursor model.Time
 	// IsStoringBehind is true while storing, and not assembly, delays decisions by more than a transient does.
 	IsStoringBehind bool
 	// Snapshot is the last result of UpdateLimits on any leader, or nil.
 	Snapshot *Snapshot
+	// OwedBytes is the last result of GetOwedBytes on any leader.
+	OwedBytes int64
 	// Report is the sum over the live nodes.
 	Report *Report
 }
@@ -54,6 +56,7 @@ type Policy struct {
 	logGrowth float64
 	// baselineWeight is the baseline that a constant rate of 1 since the cluster's first span would have by now.
 	baselineWeight float64
+	owed           owedEstimator
 }
 
 // UpdateLimits runs one step, and changes the entries of limits. It returns the next Input.Snapshot.

@@ -101,6 +101,8 @@ type Report struct {
 	CoreCount     int     `cbor:"6,keyasint,omitempty"`
 	// StoreFill is the used part of StoreCapacity.
 	StoreFill float64 `cbor:"7,keyasint,omitempty"`
+	// DiskFill is 1 less the part of the disk that is left for requests, at the recent peak of the logs. Add omits it.
+	DiskFill float64 `cbor:"16,keyasint,omitempty"`
 	// AreLinksBehind is true if a shard follows links far later than it stores representatives.
 	AreLinksBehind bool `cbor:"12,keyasint,omitempty"`
 	// Deliveries has amounts, not rates, so Add omits it. It must be counted once for each EndTime of a process.
@@ -112,6 +114,13 @@ type Report struct {
 	nodeCount int
 	// maxLogFill is the highest LogFill that Add has seen.
 	maxLogFill float64
+}
+
+// GetKeepHeadroom returns the part of a node's disk that kept traces may still take. It is negative before they can
+// cause a limit, which starts at a StoreFill of 0.8, or a refusal.
+func (r *Report) GetKeepHeadroom() float64 {
+	const maxStoreFill, maxDiskFill = 0.7, 0.9
+	return min((maxStoreFill-r.StoreFill)/2, maxDiskFill-r.DiskFill) // The store has half of the disk.
 }
 
 // Add merges the report of one node into r. MemoryFill and StoreFill become the highest. LogFill becomes the second

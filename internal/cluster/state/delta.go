@@ -24,6 +24,7 @@ type Delta struct {
 
 	Refusal     string  `cbor:",omitempty"`
 	MaxSpanRate float64 `cbor:",omitempty"`
+	OwedBytes   int64   `cbor:",omitempty"`
 
 	// The remaining fields hold only what changed. A nil map value deletes its key.
 	Configuration  *Configuration             `cbor:",omitempty"`
@@ -102,6 +103,7 @@ func NewDelta(base, next *State) *Delta {
 		Reported: next.Reported, CompleteCursor: next.CompleteCursor, Cursor: next.Cursor,
 		LastStreamID: next.LastStreamID, Refusal: next.Refusal, IndexWatermark: next.IndexWatermark,
 		MaxSpanRate:    next.MaxSpanRate,
+		OwedBytes:      next.OwedBytes,
 		CheckpointTime: next.CheckpointTime,
 
 		Configuration:  diffValues(base.GetConfiguration(), next.GetConfiguration()),
@@ -175,7 +177,7 @@ func (d *Delta) applyTo(state *State) {
 	state.Reported, state.CompleteCursor, state.Cursor = d.Reported, d.CompleteCursor, d.Cursor
 	state.LastStreamID, state.Refusal = d.LastStreamID, d.Refusal
 	state.IndexWatermark, state.CheckpointTime = d.IndexWatermark, d.CheckpointTime
-	state.MaxSpanRate = d.MaxSpanRate
+	state.MaxSpanRate, state.OwedBytes = d.MaxSpanRate, d.OwedBytes
 	if d.Configuration != nil {
 		state.SetConfiguration(*d.Configuration)
 	}

@@ -83,6 +83,9 @@ type State struct {
 	Refusal string
 	// MaxSpanRate is the spans per second that each node may accept while decisions lag, or 0 for any number.
 	MaxSpanRate float64
+	// OwedBytes estimates the disk space of one replica of the records that the acknowledged spans will add. It is zero
+	// before model.FormatVersion7.
+	OwedBytes int64
 	// Refusals lists when any node may have refused spans, except by a service's limit.
 	Refusals   RefusalHistory
 	Rejections Rejections

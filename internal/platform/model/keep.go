@@ -44,7 +44,7 @@ type KeepRules struct {
 	Rules []*KeepRule
 	// PrunedSum is the sum of KeepRule.SumChanges over the rules that were dropped from Rules.
 	PrunedSum uint64
-	// IsPaused is true while the store is too full for matches.
+	// IsPaused is true while the disks are too full for matches.
 	IsPaused bool
 }
 

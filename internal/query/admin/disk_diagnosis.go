@@ -2,6 +2,9 @@ package admin
 
 import (
 	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
@@ -11,6 +14,8 @@ import (
 const (
 	diskSpaceRemedy = "Free or add disk space, restart with a larger --disk-budget, add nodes, or shorten the retention " +
 		"with `flowdedup config set --retention`. The work then resumes, and no acknowledged span is lost."
+	pausedStoringRemedy = "Free or add disk space, or restart with a larger --disk-budget. Logs are released only after " +
+		"storing, and `flowdedup config set --retention` frees only sealed buckets. No acknowledged span is lost."
 	maxListedDiskCount = 5
 )
 
@@ -18,7 +23,12 @@ const (
 func addPausedStoring(status *api.Status, cluster *state.ClusterStatus) {
 	nodes := selectNodes(cluster, func(node *state.NodeStatus) bool { return node.IsStoringPaused })
 	if len(nodes) > 0 && cluster.IsStoreFull {
-		addProblem(status, diskSpaceRemedy, "Storing waits for disk space on nodes %q.", nodes)
+		first := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node state.MemberStatus) bool {
+			return node.Status.IsStoringPaused
+		})].Status
+		addProblem(status, pausedStoringRemedy,
+			"Storing waits for disk space on nodes %q. The first has %s of logs and %s of records.", nodes,
+			humanize.IBytes(uint64(first.StreamBytes)), humanize.IBytes(uint64(first.StoreBytes)))
 	}
 }
 
@@ -48,7 +58,8 @@ func addDiskShortages(status *api.Status, cluster *state.ClusterStatus) {
 }
 
 func addDiskShortage(status *api.Status, node model.NodeID, shortage string) {
-	addProblem(status, diskSpaceRemedy, "Node %q refuses spans for lack of disk space: %s.", node, shortage)
+	remedy := "The logs shrink by themselves once their spans are stored. If this lasts or recurs: " + diskSpaceRemedy
+	addProblem(status, remedy, "Node %q refuses spans for lack of disk space: %s.", node, shortage)
 }
 
 func selectNodes(cluster *state.ClusterStatus, isSelected func(*state.NodeStatus) bool) (nodes []model.NodeID) {

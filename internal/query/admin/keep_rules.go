@@ -139,7 +139,7 @@ func diagnoseKeepRules(status *api.Status, current *state.State) {
 	isActive := func(rule *model.KeepRule) bool { return !rule.HasEnded(current.Time) }
 	if slices.ContainsFunc(current.KeepRules.ListRules(), isActive) && current.KeepRules.IsPaused {
 		status.Notices = append(status.Notices, api.Problem{
-			Description: "The keep rules keep no traces, because the store is nearly full.",
+			Description: "The keep rules keep no traces, because the disks or the store are nearly full.",
 			Remedy:      "Add disk space or nodes, or shorten the retention. `flowdedup keep list` counts the matches.",
 		})
 	}

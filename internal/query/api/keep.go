@@ -42,7 +42,7 @@ type CountedKeepRule struct {
 // KeepRuleList is the response of GET /api/v1/keep/rules.
 type KeepRuleList struct {
 	Rules []CountedKeepRule `json:"rules"`
-	// IsPaused is true while the store is so full that every match counts as over the limit.
+	// IsPaused is true while the disks or the store are so full that every match counts as over the limit.
 	IsPaused bool `json:"paused"`
 }
 

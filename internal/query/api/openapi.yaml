@@ -1202,7 +1202,7 @@ components:
       required: [rules, paused]
       properties:
         rules: {type: array, items: {$ref: "#/components/schemas/CountedKeepRule"}}
-        paused: {type: boolean, description: A store is so full that every match counts as over the limit.}
+        paused: {type: boolean, description: The disks or the store are so full that every match counts as over the limit.}
     KeptTraceList:
       type: object
       required: [traces, next]

@@ -21,7 +21,7 @@ func (p *Printer) PrintKeepRules(list *api.KeepRuleList) {
 	}
 	if list.IsPaused {
 		p.PrintRow()
-		p.Printf("Every match counts as over the limit, because the store is nearly full.")
+		p.Printf("Every match counts as over the limit, because the disks or the store are nearly full.")
 	}
 }
 

@@ -4,7 +4,8 @@
 // of keep rules are admitted in batches, each after the groups of the previous one are finished. A round takes the
 // matches before the link cursor, and rejects those that remain once it has spent matchRoundTimeout on them. The time
 // that it waits for other work counts only near the deadline of their bucket. A bucket's last matches thus delay its
-// sealing by at most two rounds and one batch.
+// sealing by at most two rounds and one batch. The batches also shrink with the free disk space, and no match is
+// admitted while the rules are paused.
 package keep
 
 import (
@@ -23,10 +24,17 @@ const (
 	// matchGrowthFactor is the most by which a batch exceeds the previous one, from which its duration is estimated.
 	matchGrowthFactor = 8
 	maxBatchSize      = 4096
+	// The batches of all shards together get 1/headroomDivisor of the disk space that is left for kept traces.
+	headroomDivisor = 4
 )
 
+var errPaused = errors.New("the keep rules are paused")
+
 // RunAdmission admits or rejects the matches of shard, which this node leads, until an error occurs.
-func RunAdmission(ctx context.Context, shard *registry.Shard, view state.View, logger *slog.Logger) error {
+// getHeadroom returns the disk space in bytes that the node has left for kept traces.
+func RunAdmission(
+	ctx context.Context, shard *registry.Shard, view state.View, getHeadroom func() int64, logger *slog.Logger,
+) error {
 	for {
 		var oldest, linkCursor model.Time
 		err := shard.WaitUntil(ctx, func(state *registry.ShardState) bool {
@@ -38,10 +46,12 @@ func RunAdmission(ctx context.Context, shard *registry.Shard, view state.View, l
 		}
 		// The round leaves time for the next one, which can have further matches of the same bucket.
 		latestEnd := view.GetState().Settings.GetBucket(oldest).To.Add(state.MaxWindowPlusLag - matchRoundTimeout)
-		current := round{shard: shard, before: linkCursor, remaining: matchRoundTimeout}
+		current := round{shard: shard, view: view, getHeadroom: getHeadroom, before: linkCursor, remaining: matchRoundTimeout}
 		err = current.admitMatches(ctx, time.Now().Add(max(latestEnd.Sub(view.GetTime()), matchRoundTimeout)))
 		if errors.Is(err, context.DeadlineExceeded) {
 			logger.Warn("matches of keep rules count as over the limit because storing is behind", "before", linkCursor)
+		}
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errPaused) {
 			err = shard.RejectMatches(ctx, linkCursor)
 		}
 		if err != nil {
@@ -52,8 +62,10 @@ func RunAdmission(ctx context.Context, shard *registry.Shard, view state.View, l
 
 // round admits the matches with anchors less than before.
 type round struct {
-	shard  *registry.Shard
-	before model.Time
+	shard       *registry.Shard
+	view        state.View
+	getHeadroom func() int64
+	before      model.Time
 	// remaining is the time that the shard may still spend on those matches.
 	remaining time.Duration
 	// hasMatches is true if one of them waited at the last call of isSettled.
@@ -65,13 +77,19 @@ func (r *round) admitMatches(ctx context.Context, deadline time.Time) error {
 	defer cancel()
 	err := r.shard.WaitUntil(ctx, r.isSettled)
 	for batchSize := 1; err == nil && r.hasMatches; {
-		available := r.remaining
+		current := r.view.GetState()
+		if current.KeepRules != nil && current.KeepRules.IsPaused {
+			return errPaused
+		}
+		available, writtenBefore := r.remaining, r.shard.GetWrittenBytes()
 		batchSize, err = r.shard.AdmitMatches(ctx, r.before, batchSize)
 		if err == nil {
 			err = r.waitForGroups(ctx)
 		}
 		// The next batch gets half of the remaining time, because its groups may be larger.
 		factor := min(r.remaining, time.Until(deadline)).Seconds() / 2 / max(available-r.remaining, 1).Seconds()
+		maxBytes := r.getHeadroom() / headroomDivisor / int64(current.Settings.ShardCount)
+		factor = min(factor, float64(maxBytes)/float64(max(r.shard.GetWrittenBytes()-writtenBefore, 1)))
 		batchSize = min(max(int(float64(batchSize)*min(factor, matchGrowthFactor)), 1), maxBatchSize)
 	}
 	if err != nil && ctx.Err() != nil {

@@ -14,6 +14,7 @@ package materialize
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,8 @@ type Config struct {
 	)
 	// ObserveKeptBytes, unless nil, replaces ObserveTrace for a trace that only kept records need.
 	ObserveKeptBytes func(size int)
+	// GetKeepHeadroom, unless nil, returns the disk space in bytes that the node's replicas have left for kept traces.
+	GetKeepHeadroom func() int64
 	// FlushExport, unless nil, waits until the traces of the buckets of shard before expiringBefore are exported.
 	FlushExport func(ctx context.Context, shard model.Shard, expiringBefore model.Time) error
 	Gate        *priority.Gate
@@ -131,6 +134,9 @@ type Service struct {
 // New returns a Service. config.Metadata must already be valid.
 func New(config Config) *Service {
 	config.MemoryBudget = max(config.MemoryBudget, minMemoryBudget)
+	if config.GetKeepHeadroom == nil {
+		config.GetKeepHeadroom = func() int64 { return math.MaxInt64 }
+	}
 	factory := metric.NewFactory(config.Metrics, "flowdedup_materialize_")
 	s := &Service{
 		config:       config,
@@ -216,7 +222,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	startWorker("incomplete", func(ctx context.Context) error { return w.runClaims(ctx, registry.IncompleteClaims) })
 	startWorker("large", w.runLargeClaims)
 	startWorker("matches", func(ctx context.Context) error {
-		return keep.RunAdmission(ctx, w.shard, w.config.Metadata, w.logger)
+		return keep.RunAdmission(ctx, w.shard, w.config.Metadata, w.config.GetKeepHeadroom, w.logger)
 	})
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)

@@ -129,6 +129,9 @@ func (s *Shard) AdmitMatches(ctx context.Context, before model.Time, count int) 
 	return result.GrantedCount, err
 }
 
+// GetWrittenBytes returns the shard's part of Service.GetWrittenBytes.
+func (s *Shard) GetWrittenBytes() int64 { return s.writtenBytes.Load() }
+
 // RejectMatches counts the waiting matches with anchors less than before as over the limit, and deletes them.
 func (s *Shard) RejectMatches(ctx context.Context, before model.Time) error {
 	command := encodeCommand(admitMatchesCommand, admission{Before: before, Count: math.MaxInt, IsRejected: true})

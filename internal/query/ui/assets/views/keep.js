@@ -51,7 +51,7 @@ const createRuleCard = (output) => renderAsynchronously(async () => {
   /** @type {{rules: KeepRule[], paused: boolean}} */
   const { rules, paused } = await fetchJSON(["keep", "rules"]);
   return createCard("Rules",
-    paused && createNotice("warning", "Every match counts as over the limit, because the store is nearly full."),
+    paused && createNotice("warning", "Every match counts as over the limit, because the disks or the store are nearly full."),
     createTable(rules, "None. Only one trace of each flow and bucket is stored.", [
       { title: "Name", render: ({ name }) => createLink(formatRoute("keep", { rule: name }), name) },
       { title: "Filter", render: ({ where }) => createElement("div.wrapped", createElement("code", where)) },
