@@ -172,7 +172,11 @@ func (h *Handler) serveRoute(writer http.ResponseWriter, request *http.Request, 
 	switch {
 	case err == nil:
 	case output.hasStarted:
-		h.config.Logger.Debug("aborting an API response", "route", request.Pattern, "error", err)
+		level := slog.LevelWarn
+		if request.Context().Err() != nil { // The client has left.
+			level = slog.LevelDebug
+		}
+		h.config.Logger.Log(request.Context(), level, "aborting an API response", "route", request.Pattern, "error", err)
 		panic(http.ErrAbortHandler)
 	default:
 		if code == http.StatusServiceUnavailable {

@@ -49,6 +49,7 @@ func visitWholePages[Item any](
 	for len(rows.Lower) > 0 {
 		result, err := callShard(ctx, c, m, shard, rows)
 		if err == nil {
+			reportProgress(ctx)
 			err = visit(result)
 		}
 		if err != nil {

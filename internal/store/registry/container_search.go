@@ -72,7 +72,7 @@ func (s *Shard) waitForIndex(ctx context.Context, start model.Time) (*indexVersi
 	}
 }
 
-func (s *Shard) findContainers(ctx context.Context, query containerQuery) (containerPage, error) {
+func (s *Shard) findContainers(ctx context.Context, _ *readJob, query containerQuery) (containerPage, error) {
 	index, err := s.waitForIndex(ctx, query.NewestStart)
 	if err != nil {
 		return containerPage{}, err

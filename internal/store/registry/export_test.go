@@ -66,3 +66,12 @@ func (s *Snapshot) FindFirstWhole(id model.Fingerprint, state *state.State) (fir
 
 // GetIndexSize returns the bytes of the shape index.
 func (s *Shard) GetIndexSize() int { return s.getIndexVersion().size }
+
+// BeginStep reports whether the read may continue.
+func (s *Snapshot) BeginStep() bool {
+	s.recordError(s.reader.BeginStep())
+	return s.err == nil
+}
+
+// RecordError fails the read.
+func (s *Snapshot) RecordError(err error) { s.recordError(err) }

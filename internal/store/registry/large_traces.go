@@ -32,14 +32,6 @@ type tracePart struct {
 
 var errCopyChanged = errors.New("another copy of the trace was stored or expired during the read")
 
-type progressKey struct{}
-
-// WithProgress returns a context under which reads call recordProgress, possibly concurrently, after each part
-// of a large trace.
-func WithProgress(ctx context.Context, recordProgress func()) context.Context {
-	return context.WithValue(ctx, progressKey{}, recordProgress)
-}
-
 // getInlinePart returns l, or an empty location if the client must read the trace in parts.
 func (l Location) getInlinePart() Location {
 	if l.size > maxInlineTraceSize {
@@ -152,9 +144,7 @@ func (c *Client) openTrace(
 			return nil, 0, errCopyChanged
 		}
 		previousCopy = part.Copy
-		if recordProgress, isSet := ctx.Value(progressKey{}).(func()); isSet {
-			recordProgress()
-		}
+		reportProgress(ctx)
 		return part.Data, part.TotalSize, nil
 	}
 	erasures := c.erasures.GetSet(c.view.GetState().Erasures, 0)

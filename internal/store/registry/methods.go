@@ -9,11 +9,15 @@ import (
 type request[Argument any] struct {
 	Shard    model.Shard
 	Argument Argument
+	// ReadID is random, and equal in all attempts of one call.
+	ReadID uint64 `cbor:",omitempty"`
 }
 
 type response[Result any] struct {
 	consensus.Redirect
 	Result Result
+	// Pending replaces Result while the job with request.ReadID is queued or running.
+	Pending *pendingError `cbor:",omitempty"`
 }
 
 // method is a peer method that the leader of one shard serves.

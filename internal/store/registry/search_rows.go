@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 
@@ -122,6 +123,9 @@ func (s *Snapshot) ListAddedTraces(first, end uint64) []model.TraceKey {
 	return traces
 }
 
+// ErrVisitDone ends VisitTraces without failing the snapshot.
+var ErrVisitDone = errors.New("the remaining traces are not needed")
+
 // VisitTraces passes those of traces that a retained group has to visit, in order. A trace is valid during the call.
 func (s *traceSnapshot) VisitTraces(traces []model.TraceKey, visit func(index int, trace stored.Trace) error) {
 	var indexes []int
@@ -149,9 +153,14 @@ func (s *traceSnapshot) VisitTraces(traces []model.TraceKey, visit func(index in
 			default:
 				s.recordError(s.reader.BeginStep())
 			}
-			if s.err == nil {
-				s.recordError(visit(indexes[position], trace))
+			if s.err != nil {
+				return
 			}
+			err := visit(indexes[position], trace)
+			if errors.Is(err, ErrVisitDone) {
+				return
+			}
+			s.recordError(err)
 		}
 		indexes, locations = indexes[len(parts):], locations[len(parts):]
 	}

@@ -17,6 +17,8 @@ const (
 	pageCopyCount = 3
 	// maxConcurrentPages limits the share of a node's background CPU time that reads take from decisions.
 	maxConcurrentPages = 8
+	// maxPageTime is the time after which a page takes no further item, so that it soon frees its part of the budget.
+	maxPageTime = minAttemptTimeout / 3
 )
 
 // newReadMethod returns a method whose handler stops when its caller has gone.
@@ -51,22 +53,20 @@ func (r Read[Argument, Result]) Call(
 func handleRead[Argument, Result any](
 	s *Service, t *transport.Transport, m method[Argument, Result], read func(*Snapshot, Argument) Result,
 ) {
-	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (result Result, err error) {
-		if !shard.group.GetStatus().IsLeader { // A redirection does not wait in the queue.
-			if err := shard.group.WaitForReadBarrier(ctx); err != nil {
-				return result, err
-			}
-		}
+	handleJob(s, t, m, func(shard *Shard, ctx context.Context, job *readJob, argument Argument) (result Result, _ error) {
 		size := int64(pageCopyCount * maxPageSize)
 		if rows, isScan := any(argument).(scan); isScan && rows.Detail == WithTraces {
 			size = pageCopyCount * maxTracePageSize
 		}
 		account := s.readPool.OpenAccount()
 		defer account.Close()
+		job.isQueued.Store(true)
 		if err := account.Reserve(ctx, max(size, s.readPool.GetCapacity()/maxConcurrentPages)); err != nil {
 			return result, err
 		}
-		return readSnapshot(ctx, s, shard, argument, read)
+		job.isQueued.Store(false)
+		s.jobs.advanceCount.Add(1)
+		return readSnapshot(ctx, s, shard, job, argument, read)
 	})
 }
 
@@ -75,17 +75,18 @@ func handleUnqueuedRead[Argument, Result any](
 	s *Service, t *transport.Transport, m method[Argument, Result], read func(*Snapshot, Argument) Result,
 ) {
 	handleMethod(s, t, m, func(shard *Shard, ctx context.Context, argument Argument) (Result, error) {
-		return readSnapshot(ctx, s, shard, argument, read)
+		return readSnapshot(ctx, s, shard, new(readJob), argument, read)
 	})
 }
 
 func readSnapshot[Argument, Result any](
-	ctx context.Context, s *Service, shard *Shard, argument Argument, read func(*Snapshot, Argument) Result,
+	ctx context.Context, s *Service, shard *Shard, job *readJob, argument Argument, read func(*Snapshot, Argument) Result,
 ) (result Result, err error) {
 	for err = shard.group.WaitForReadBarrier(ctx); err == nil; err = host.Sleep(ctx, staleSnapshotDelay) {
 		err = shard.Read(func(snapshot *Snapshot) {
 			snapshot.largeReads = s.largeReads
-			snapshot.setCaller(ctx)
+			snapshot.reader.SetContext(stepCountingContext{ctx, job})
+			snapshot.pageDeadline = time.Now().Add(maxPageTime)
 			result = read(snapshot, argument)
 		})
 		if !errors.Is(err, errStaleSnapshot) {
@@ -93,15 +94,6 @@ func readSnapshot[Argument, Result any](
 		}
 	}
 	return result, err
-}
-
-// setCaller makes the reads of s fail once ctx has ended. A page ends after a third of the remaining time, so that a
-// slow scan still makes progress before its caller's timeout.
-func (s *rowSnapshot) setCaller(ctx context.Context) {
-	s.reader.SetContext(ctx)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		s.pageDeadline = time.Now().Add(time.Until(deadline) / 3)
-	}
 }
 
 // isPageOverdue reports whether a page with itemCount items must end. It reads the clock for few of them.

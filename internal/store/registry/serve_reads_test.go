@@ -19,6 +19,7 @@ func TestPageReadsWaitForTheReadBudgetWhileLookupsOfDecisionsDoNot(t *testing.T)
 		f.storeClaims([]byte("trace"))
 		otherRead := f.ReadPool.OpenAccount()
 		require.NoError(t, otherRead.Reserve(t.Context(), f.ReadPool.GetCapacity()))
+		require.NoError(t, otherRead.Reserve(t.Context(), 1)) // It owns the overdraft too.
 
 		var flows []registry.Flow
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -34,6 +35,7 @@ type Service struct {
 	transport  *transport.Transport
 	largeReads notify.Signal
 	readPool   *readbudget.Pool
+	jobs       readJobs
 }
 
 // New opens every shard's Raft group and registers the peer methods.
@@ -48,7 +50,7 @@ func New(config Config) *Service {
 	handleMethod(s, t, proposeMethod, (*Shard).proposeCommand)
 	handleMethod(s, t, queryTrafficMethod, (*Shard).queryTraffic)
 	handleMethod(s, t, pinLatePartMethod, (*Shard).storeLatePart)
-	handleMethod(s, t, findContainersMethod, (*Shard).findContainers)
+	handleJob(s, t, findContainersMethod, (*Shard).findContainers)
 	handleUnqueuedRead(s, t, getSummaryMethod, (*Snapshot).getSummary)
 	handleUnqueuedRead(s, t, findTraceMethod, (*Snapshot).findTraces)
 	handleRead(s, t, getRecordsMethod, (*Snapshot).getRecords)
@@ -80,11 +82,42 @@ func handleMethod[Argument, Result any](
 	s *Service, t *transport.Transport, m method[Argument, Result],
 	handle func(*Shard, context.Context, Argument) (Result, error),
 ) {
+	handleRequest(s, t, m, func(shard *Shard, ctx context.Context, call *request[Argument]) (Result, error) {
+		return handle(shard, ctx, call.Argument)
+	})
+}
+
+// handleJob is handleMethod for a read that may take longer than an attempt.
+func handleJob[Argument, Result any](
+	s *Service, t *transport.Transport, m method[Argument, Result],
+	handle func(*Shard, context.Context, *readJob, Argument) (Result, error),
+) {
+	handleRequest(s, t, m, func(shard *Shard, ctx context.Context, call *request[Argument]) (result Result, _ error) {
+		if !shard.group.GetStatus().IsLeader { // A redirection does not wait for the job.
+			if err := shard.group.WaitForReadBarrier(ctx); err != nil {
+				return result, err
+			}
+		}
+		value, err := s.jobs.waitForJob(ctx, call.ReadID, func(ctx context.Context, job *readJob) (any, error) {
+			return handle(shard, ctx, job, call.Argument)
+		})
+		result, _ = value.(Result)
+		return result, err
+	})
+}
+
+func handleRequest[Argument, Result any](
+	s *Service, t *transport.Transport, m method[Argument, Result],
+	handle func(*Shard, context.Context, *request[Argument]) (Result, error),
+) {
 	consensus.HandleOnLeader(t, m, func(ctx context.Context, call *request[Argument]) (*response[Result], error) {
 		if int(call.Shard) >= len(s.shards) {
 			return nil, fmt.Errorf("shard %d is not below the shard count %d", call.Shard, len(s.shards))
 		}
-		result, err := handle(s.shards[call.Shard], ctx, call.Argument)
+		result, err := handle(s.shards[call.Shard], ctx, call)
+		if pending, isPending := errors.AsType[pendingError](err); isPending {
+			return &response[Result]{Pending: &pending}, nil
+		}
 		return &response[Result]{Result: result}, err
 	})
 }

@@ -1,10 +1,10 @@
 // Package search finds the stored traces of a shard that match a filter.
 //
-// A shard's additions list every trace that it stores. In the background, its leader indexes each segmentLength of them
-// as a hash table from a term (package filter) to the groups of groupLength additions that have it (indexer.go). It
-// reads only the traces whose terms it has not kept from storing them (recent_terms.go). A search goes from the newest
-// addition to the oldest. It reads one page of each segment for each equality, and evaluates the filter on the groups
-// that remain, and on all additions that have no segment yet (scan.go).
+// A shard's additions list every trace that it stores. In the background, its leader indexes up to segmentLength of
+// them at a time as a hash table from a term (package filter) to the groups of groupLength additions that have it
+// (indexer.go). It reads only the traces whose terms it has not kept from storing them (recent_terms.go). A search goes
+// from the newest addition to the oldest. It reads one page of each segment for each equality, and evaluates the filter
+// on the groups that remain, and on all additions that have no segment yet (scan.go).
 package search
 
 import "encoding/binary"

@@ -15,29 +15,38 @@ import (
 const maxPartSize = 1 << 20
 
 // RunIndexer indexes the additions of shard, which this node leads, until an error occurs. It pauses while flows wait
-// for their representatives, because only those have a deadline.
+// for their representatives, because only those have a deadline. Every search evaluates all unindexed traces, whatever
+// their size, so the end of a bucket ends a segment too.
 func RunIndexer(ctx context.Context, shard *registry.Shard, view state.View, recent *RecentTerms) error {
 	var first uint64
-	entryCount := 0
-	err := shard.Read(func(snapshot *registry.Snapshot) { first = findFirstUnindexed(snapshot) })
-	for ; err == nil; first += segmentLength {
+	var dueTime model.Time
+	entryCount, settings := 0, view.GetState().Settings
+	for {
+		err := shard.Read(func(snapshot *registry.Snapshot) {
+			first, dueTime = findFirstUnindexed(snapshot), settings.GetBucket(snapshot.State.Progress.Reported).To
+		})
+		if err != nil {
+			return err
+		}
+		var end uint64
 		var isLast bool
 		err = shard.WaitUntil(ctx, func(current *registry.ShardState) bool {
-			isLast = current.NextSequence < first+2*segmentLength
-			return current.NextSequence >= first+segmentLength &&
+			end, isLast = min(current.NextSequence, first+segmentLength), current.NextSequence < first+2*segmentLength
+			return (end == first+segmentLength || end > first && current.Progress.Reported >= dueTime) &&
 				current.Progress.CompleteCursor == current.Progress.Reported &&
 				view.GetState().AllowsFormat(model.FormatVersion6)
 		})
-		if err == nil {
-			builder := &pageBuilder{entries: make([]uint64, 0, entryCount+entryCount/4)}
-			err = indexSegment(ctx, shard, builder, first, recent)
-			entryCount = len(builder.entries)
+		if err != nil {
+			return err
 		}
-		if isLast {
+		builder := &pageBuilder{entries: make([]uint64, 0, entryCount+entryCount/4)}
+		if err := indexSegment(ctx, shard, builder, registry.SearchSegment{First: first, End: end}, recent); err != nil {
+			return err
+		}
+		if entryCount = len(builder.entries); isLast {
 			recent.dropOldTraces()
 		}
 	}
-	return err
 }
 
 // findFirstUnindexed returns the sequence at which the next segment begins.
@@ -50,12 +59,11 @@ func findFirstUnindexed(snapshot *registry.Snapshot) uint64 {
 }
 
 func indexSegment(
-	ctx context.Context, shard *registry.Shard, builder *pageBuilder, first uint64, recent *RecentTerms,
+	ctx context.Context, shard *registry.Shard, builder *pageBuilder, segment registry.SearchSegment, recent *RecentTerms,
 ) error {
-	segment := registry.SearchSegment{First: first, End: first + segmentLength}
 	// An erasure finds its traces through the index.
 	err := shard.ReadUnerased(ctx, func(snapshot *registry.Snapshot) {
-		segment.Starts = addTerms(builder, snapshot, first, recent)
+		segment.Starts = addTerms(builder, snapshot, snapshot.ListAddedTraces(segment.First, segment.End), recent)
 	})
 	if err != nil {
 		return err
@@ -64,12 +72,14 @@ func indexSegment(
 	return shard.CommitSearchSegment(ctx, segment, builder.buildPages())
 }
 
-// addTerms returns the range of the window starts of the segment that begins at first.
-func addTerms(builder *pageBuilder, snapshot *registry.Snapshot, first uint64, recent *RecentTerms) model.TimeRange {
+// addTerms returns the range of the window starts of traces, which are the additions of a segment.
+func addTerms(
+	builder *pageBuilder, snapshot *registry.Snapshot, traces []model.TraceKey, recent *RecentTerms,
+) model.TimeRange {
 	starts := model.TimeRange{From: math.MaxInt64}
 	var missing []model.TraceKey
 	var groups []int
-	for index, trace := range snapshot.ListAddedTraces(first, first+segmentLength) {
+	for index, trace := range traces {
 		if trace.Start == 0 {
 			continue
 		}

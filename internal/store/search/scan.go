@@ -68,9 +68,7 @@ func (s *scan) scanFrom(end uint64) uint64 {
 	end, indexedEnd := cmp.Or(end, s.State.NextSequence), findFirstUnindexed(s.Snapshot)
 	for end > 0 {
 		if end > indexedEnd {
-			first := (end - 1) / segmentLength * segmentLength
-			s.scanTraces(s.ListAddedTraces(first, end), allGroups)
-			end = first
+			end = s.scanAdditions(max((end-1)/segmentLength*segmentLength, indexedEnd), end, allGroups)
 		} else {
 			end = s.scanSegments(end)
 		}
@@ -87,17 +85,16 @@ func (s *scan) scanSegments(end uint64) uint64 {
 	if len(segments) == 0 {
 		return 0
 	}
-	end = segments[len(segments)-1].First
+	remainingEnd := segments[len(segments)-1].First
 	segments = slices.DeleteFunc(segments, s.isOutOfRange)
 	for index, groups := range s.selectGroups(segments) {
 		if segment := segments[index]; groups != 0 && !s.isOutOfRange(segment) {
-			s.scanTraces(s.ListAddedTraces(segment.First, segment.End), groups)
-			if s.IsPastDeadline() {
-				return segment.First
+			if end = s.scanAdditions(segment.First, min(segment.End, end), groups); s.IsPastDeadline() {
+				return end
 			}
 		}
 	}
-	return end
+	return remainingEnd
 }
 
 func (s *scan) isOutOfRange(segment registry.SearchSegment) bool {
@@ -134,30 +131,41 @@ func (s *scan) selectGroups(segments []registry.SearchSegment) []uint64 {
 	return selected
 }
 
-// scanTraces evaluates the filter on those of a segment's traces that are in groups and in range.
-func (s *scan) scanTraces(traces []model.TraceKey, groups uint64) {
-	var candidates []model.TraceKey
-	for index, trace := range traces {
-		if groups>>(index/groupLength)&1 != 0 && trace.Start != 0 && s.Includes(trace) {
-			candidates = append(candidates, trace)
+// scanAdditions evaluates the filter on the additions in [first, end) that are in groups and in range, the newest
+// first. It returns the end of those that remain, which is above first only if the page's deadline has passed.
+func (s *scan) scanAdditions(first, end, groups uint64) uint64 {
+	traces := s.ListAddedTraces(first, end)
+	for remainingCount := len(traces); remainingCount > 0; s.batchSize = min(2*s.batchSize, segmentLength) {
+		var batch []model.TraceKey
+		var indexes []int
+		for ; remainingCount > 0 && (len(batch) < s.batchSize || s.visitCandidates != nil); remainingCount-- {
+			index := remainingCount - 1
+			if trace := traces[index]; groups>>(index/groupLength)&1 != 0 && trace.Start != 0 && s.Includes(trace) {
+				batch, indexes = append(batch, trace), append(indexes, index)
+			}
+		}
+		if s.visitCandidates != nil {
+			s.visitCandidates(batch)
+		} else if last, isOverdue := s.evaluateTraces(batch); isOverdue {
+			return first + uint64(indexes[last])
 		}
 	}
-	if s.visitCandidates != nil {
-		s.visitCandidates(candidates)
-		return
-	}
-	slices.SortFunc(candidates, CompareNewestFirst)
-	for len(candidates) > 0 && s.Includes(candidates[0]) {
-		batch := candidates[:min(len(candidates), s.batchSize)]
-		candidates, s.batchSize = candidates[len(batch):], min(2*s.batchSize, segmentLength)
-		s.VisitTraces(batch, func(index int, trace stored.Trace) error {
-			err := trace.VisitStoredParts(maxPartSize, s.matchPart)
-			if errors.Is(err, errMatched) {
-				s.matches, err = s.AddMatch(s.matches, batch[index]), nil
-			}
-			return err
-		})
-	}
+	return first
+}
+
+// evaluateTraces adds the matches among traces. If the page's deadline passes, it stops after the one at index last.
+func (s *scan) evaluateTraces(traces []model.TraceKey) (last int, isOverdue bool) {
+	s.VisitTraces(traces, func(index int, trace stored.Trace) error {
+		err := trace.VisitStoredParts(maxPartSize, s.matchPart)
+		if errors.Is(err, errMatched) {
+			s.matches, err = s.AddMatch(s.matches, traces[index]), nil
+		}
+		if last, isOverdue = index, s.IsPastDeadline(); err == nil && isOverdue {
+			return registry.ErrVisitDone
+		}
+		return err
+	})
+	return last, isOverdue
 }
 
 func (s *scan) matchPart(part []byte) error {

@@ -214,3 +214,45 @@ func TestPagesSelectTheGroupsOfATermAndFewOthers(t *testing.T) {
 	}
 	require.EqualValues(t, 1<<3, builder.unindexed)
 }
+
+func TestOverduePagesEndAfterOneTraceAndTogetherEvaluateEachOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.storeBucket(origin, segmentLength+60)
+		require.Equal(t, 1, f.runIndexer())
+		request := pageRequest{Query: Query{Filter: `{}`, Before: model.TraceKey{Start: math.MaxInt64}, Limit: math.MaxInt}}
+		var matches []model.TraceKey
+		for len(matches) == 0 || request.End > 0 {
+			// Only the pages around the end of the segment are overdue.
+			isOverdue := len(matches) < 100
+			require.NoError(t, f.leader.ReadUnerased(t.Context(), func(snapshot *registry.Snapshot) {
+				for isOverdue && !snapshot.IsPastDeadline() {
+					time.Sleep(100 * time.Millisecond)
+				}
+				result := scanPage(snapshot, request)
+				require.Equal(t, isOverdue, len(result.Matches) == 1)
+				matches, request.End = append(matches, result.Matches...), result.End
+			}))
+		}
+		require.ElementsMatch(t, slices.Collect(maps.Keys(f.traces)), matches)
+	})
+}
+
+func TestFewAdditionsAreIndexedOnceTheirBucketHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = RunIndexer(ctx, f.leader, f, f.terms.Recent) }()
+		for index, count := range []int{3, segmentLength + 5, 1, 40} {
+			time.Sleep(time.Second)
+			f.storeBucket(origin+model.Time(index)*bucket, count)
+		}
+		time.Sleep(time.Second)
+		require.NoError(t, f.leader.Read(func(snapshot *registry.Snapshot) {
+			require.EqualValues(t, len(f.traces), findFirstUnindexed(snapshot))
+		}))
+		cancel()
+		f.storeBucket(origin+4*bucket, 7)
+		f.requireMatches(model.TimeRange{To: math.MaxInt64})
+	})
+}
