@@ -2,15 +2,11 @@ package registry
 
 import (
 	"context"
-	"time"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/store/subset"
 )
-
-// firstStepSize is the number of candidates after which a search first checks its deadline.
-const firstStepSize = 512
 
 var findContainersMethod = newReadMethod[containerQuery, containerPage]("registry.FindContainers")
 
@@ -23,7 +19,7 @@ type containerQuery struct {
 type containerPage struct {
 	// StoredTo is the window start before which the shard has every record.
 	StoredTo model.Time
-	// Matches is for a prefix of the candidates.
+	// Matches is for all candidates, or from a peer of model.FormatVersion6 for a prefix.
 	Matches subset.MatchList `cbor:",omitempty"`
 }
 
@@ -79,7 +75,7 @@ func (s *Shard) findContainers(ctx context.Context, _ *readJob, query containerQ
 	}
 	page := containerPage{StoredTo: index.storedTo}
 	search := func() (err error) {
-		page.Matches, err = index.searchPrefix(ctx, query.Candidates)
+		page.Matches, err = index.shapes.FindMatches(ctx, query.Candidates, index.gate.YieldToRequests)
 		return err
 	}
 	if index.spilledSize > 0 && len(query.Candidates) > 0 {
@@ -88,23 +84,4 @@ func (s *Shard) findContainers(ctx context.Context, _ *readJob, query containerQ
 		err = search()
 	}
 	return page, err
-}
-
-// searchPrefix stops after a third of the caller's time, so that a slow search still makes progress. Its steps double,
-// because each reads the spilled chunks.
-func (v *indexVersion) searchPrefix(ctx context.Context, candidates []subset.Candidate) ([]subset.Match, error) {
-	deadline, hasDeadline := ctx.Deadline()
-	deadline = time.Now().Add(time.Until(deadline) / 3)
-	var matches []subset.Match
-	for stepSize := firstStepSize; len(candidates) > 0; stepSize *= 2 {
-		step, err := v.shapes.FindMatches(candidates[:min(stepSize, len(candidates))], v.gate.YieldToRequests)
-		if err != nil {
-			return nil, err
-		}
-		matches, candidates = append(matches, step...), candidates[len(step):]
-		if hasDeadline && time.Now().After(deadline) {
-			break
-		}
-	}
-	return matches, nil
 }

@@ -20,8 +20,9 @@ import (
 // the batches of first records. The chunks that exceed its budget go to a scratch file, which each search reads.
 
 const (
-	// A token takes at most 18 bytes of a chunk, and a container as much as containerWeight tokens. So a chunk has at most
-	// a seventh of the budget, and building it takes about twice that.
+	// A token takes at most maxTokenSize bytes of a chunk, and a container as much as containerWeight tokens. So a chunk
+	// has at most a seventh of the budget, and building or merging it takes about twice that.
+	maxTokenSize       = 18
 	chunkBudgetDivisor = 128
 	containerWeight    = 4
 	maxChunkTokens     = 1 << 20
@@ -148,10 +149,10 @@ func (x *indexer) addContainers(ctx context.Context, containers []subset.Contain
 
 // flushContainers leaves a quarter of the budget for the chunks that are being built or read back.
 func (x *indexer) flushContainers(ctx context.Context) (err error) {
-	x.shapes = x.shapes.AddContainers(x.pending, x.getChunkLimit(), x.gate.YieldToRequests)
+	x.shapes = x.shapes.AddContainers(x.pending, maxTokenSize*x.getChunkLimit(), x.gate.YieldToRequests)
 	if maxSize := x.getBudget() * 3 / 4; x.shapes.GetMemorySize() > maxSize {
 		err = x.scratch.useFile(ctx, func() (err error) {
-			x.shapes, err = x.shapes.SpillChunks(x.scratch, maxSize, x.getChunkLimit())
+			x.shapes, err = x.shapes.SpillChunks(x.scratch, maxSize, maxTokenSize*x.getChunkLimit())
 			return err
 		})
 	}

@@ -21,8 +21,8 @@ const (
 	candidateCount = 400_000
 	// searchSize is the number of candidates in one peer call.
 	searchSize = 2560
-	// chunkTokenCount is the limit on a chunk at a budget of 128 MiB or more.
-	chunkTokenCount = 1 << 20
+	// maxChunkSize is the limit on a chunk at a budget of 128 MiB or more.
+	maxChunkSize = 18 << 20
 )
 
 // drawLabel returns one of 20 operations of one of 20,000 services, which have Zipf popularity.
@@ -122,7 +122,7 @@ func runShards(b *testing.B, measure func(*testing.B, benchmarkInput)) {
 // buildIndex adds containers in batches of 1,024, as a running shard does.
 func buildIndex(containers []Container) (index Index) {
 	for batch := range slices.Chunk(containers, 1024) {
-		index = index.AddContainers(slices.Clone(batch), chunkTokenCount, func() {})
+		index = index.AddContainers(slices.Clone(batch), maxChunkSize, func() {})
 	}
 	return index
 }
@@ -135,7 +135,7 @@ func BenchmarkFindMatches(b *testing.B) {
 		for b.Loop() {
 			foundCount = 0
 			for candidates := range slices.Chunk(input.candidates, searchSize) {
-				matches, _ := index.FindMatches(candidates, func() {})
+				matches, _ := index.FindMatches(b.Context(), candidates, func() {})
 				foundCount += len(slices.DeleteFunc(matches, func(match Match) bool { return !match.IsFound() }))
 			}
 		}

@@ -9,25 +9,31 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxChunkLength keeps the ranks of a chunk within 16 bits.
-const maxChunkLength = 1 << 16
+const (
+	// maxChunkLength keeps the ranks of a chunk within 16 bits, and below noRank.
+	maxChunkLength = 1<<16 - 1
+	noRank         = maxChunkLength
+	// A token has a bitmap if it has minBitmapCount containers, and the bitmap takes at most bitsPerPosting for each.
+	minBitmapCount = 16
+	bitsPerPosting = 32
+)
 
 // chunk is an immutable inverted index whose arrays have no pointers. A container's rank is its position in the order
-// of Match.Precedes, so the first hit in a list of postings is the best one.
+// of Match.Precedes, so the first hit in a rank set is the best one.
 type chunk struct {
 	// headers, lifetimes and signatures are indexed by rank. An expired container has the lifetime expiredLifetime.
 	headers    []header
 	lifetimes  []model.TimeRange
 	signatures []uint64
-	// tokens is in ascending order. The ascending ranks that have tokens[i] are postings[offsets[i]:offsets[i+1]].
+	// tokens is in ascending order. The ascending ranks that have tokens[i] are postings[offsets[i]:offsets[i+1]]. If
+	// that begins with noRank, it locates a part of bitmaps instead.
 	tokens   []uint64
 	offsets  []uint32
 	postings []uint16
+	bitmaps  []uint64
 	// directory[p] is the index of the first token whose prefix, token>>shift, is at least p.
-	directory []uint32
-	shift     int
-	// truncated has the ascending ranks of the truncated containers.
-	truncated    []uint16
+	directory    []uint32
+	shift        int
 	expiredCount int
 	// spilled is nil unless the arrays other than lifetimes are in a Store.
 	spilled *spilledArrays
@@ -41,34 +47,49 @@ func computeSignature(tokens []uint64) (signature uint64) {
 	return signature
 }
 
+func compareHeaders(a, b *header) int {
+	return cmp.Or(cmp.Compare(a.size, b.size), a.fingerprint.Compare(b.fingerprint))
+}
+
+func newChunk(capacity int) *chunk {
+	return &chunk{
+		headers: make([]header, 0, capacity), lifetimes: make([]model.TimeRange, 0, capacity),
+		signatures: make([]uint64, 0, capacity),
+	}
+}
+
+// addContainer returns the rank of added, which must not precede an earlier one in the order of compareHeaders.
+func (c *chunk) addContainer(added header, lifetime model.TimeRange, signature uint64) uint16 {
+	c.headers, c.lifetimes = append(c.headers, added), append(c.lifetimes, lifetime)
+	c.signatures = append(c.signatures, signature)
+	return uint16(len(c.headers) - 1)
+}
+
 // buildChunk reorders containers, which are at most maxChunkLength. It calls yield for each of them.
 func buildChunk(containers []Container, yield func()) *chunk {
-	slices.SortFunc(containers, func(a, b Container) int {
-		return cmp.Or(cmp.Compare(a.size, b.size), a.fingerprint.Compare(b.fingerprint))
-	})
-	c := &chunk{
-		headers: make([]header, len(containers)), lifetimes: make([]model.TimeRange, len(containers)),
-		signatures: make([]uint64, len(containers)),
-	}
-	postingCount := 0
+	slices.SortFunc(containers, func(a, b Container) int { return compareHeaders(&a.header, &b.header) })
+	c, postingCount := newChunk(len(containers)), 0
 	for index := range containers {
 		postingCount += len(containers[index].tokens)
 	}
 	postings := make([]posting, 0, postingCount)
-	for rank, container := range containers {
+	for _, container := range containers {
 		yield()
-		c.headers[rank], c.lifetimes[rank] = container.header, container.lifetime
-		c.signatures[rank] = computeSignature(container.tokens)
+		rank := c.addContainer(container.header, container.lifetime, computeSignature(container.tokens))
 		for _, token := range container.tokens {
-			postings = append(postings, posting{token, uint16(rank)})
-		}
-		if container.isTruncated {
-			c.truncated = append(c.truncated, uint16(rank))
+			postings = append(postings, posting{token, rank})
 		}
 	}
 	hashsort.Sort(postings, func(p *posting) uint64 { return p.token }, comparePostings)
 	yield()
-	c.setPostings(postings)
+	var ranks []uint16
+	for index, next := range postings {
+		if ranks = append(ranks, next.rank); index+1 == len(postings) || postings[index+1].token != next.token {
+			c.addToken(next.token, slices.Compact(ranks))
+			ranks = ranks[:0]
+		}
+	}
+	c.finishTokens()
 	return c
 }
 
@@ -85,26 +106,34 @@ func comparePostings(a, b posting) int {
 	return cmp.Compare(a.rank, b.rank)
 }
 
-// setPostings sets tokens, offsets, postings and directory. sorted is in the order of comparePostings.
-func (c *chunk) setPostings(sorted []posting) {
-	isFirst := func(index int) bool { return index == 0 || sorted[index].token != sorted[index-1].token }
-	tokenCount := 0
-	for index := range sorted {
-		if isFirst(index) {
-			tokenCount++
-		}
+// addToken takes tokens in ascending order, each with its ascending ranks. finishTokens must follow the last.
+func (c *chunk) addToken(token uint64, ranks []uint16) {
+	if len(ranks) == 0 {
+		return
 	}
-	prefixBits := bits.Len(uint(tokenCount / 2))
-	c.tokens, c.offsets = make([]uint64, 0, tokenCount), make([]uint32, 0, tokenCount+1)
-	c.postings, c.directory, c.shift = make([]uint16, len(sorted)), make([]uint32, 1<<prefixBits+1), 64-prefixBits
-	for index, added := range sorted {
-		c.postings[index] = added.rank
-		if isFirst(index) {
-			c.tokens, c.offsets = append(c.tokens, added.token), append(c.offsets, uint32(index))
-			c.directory[added.token>>c.shift+1]++
-		}
+	c.tokens, c.offsets = append(c.tokens, token), append(c.offsets, uint32(len(c.postings)))
+	firstWord, offset := ranks[0]/wordBits, len(c.bitmaps)
+	wordCount := ranks[len(ranks)-1]/wordBits - firstWord + 1
+	if len(ranks) < minBitmapCount || int(wordCount)*wordBits > len(ranks)*bitsPerPosting {
+		c.postings = append(c.postings, ranks...)
+		return
 	}
-	c.offsets = append(c.offsets, uint32(len(sorted)))
+	c.postings = append(c.postings, noRank, uint16(len(ranks)), firstWord, wordCount, uint16(offset), uint16(offset>>16))
+	c.bitmaps = append(c.bitmaps, make([]uint64, wordCount)...)
+	for _, rank := range ranks {
+		c.bitmaps[offset+int(rank/wordBits-firstWord)] |= 1 << (rank % wordBits)
+	}
+}
+
+// finishTokens builds the directory, and frees the arrays' unused capacity.
+func (c *chunk) finishTokens() {
+	c.tokens, c.offsets = slices.Clone(c.tokens), slices.Clone(append(c.offsets, uint32(len(c.postings))))
+	c.postings, c.bitmaps = slices.Clone(c.postings), slices.Clone(c.bitmaps)
+	prefixBits := bits.Len(uint(len(c.tokens) / 2))
+	c.directory, c.shift = make([]uint32, 1<<prefixBits+1), 64-prefixBits
+	for _, token := range c.tokens {
+		c.directory[token>>c.shift+1]++
+	}
 	for prefix := range c.directory[1:] {
 		c.directory[prefix+1] += c.directory[prefix]
 	}
@@ -121,35 +150,21 @@ func (c *chunk) findToken(token uint64) int {
 	return -1
 }
 
-func (c *chunk) getPostings(token uint64) []uint16 {
-	index := c.findToken(token)
-	if index < 0 {
-		return nil
+// readRankSet fills set, which is zero, for the token at tokenIndex.
+func (c *chunk) readRankSet(tokenIndex int, set *rankSet) {
+	list := c.postings[c.offsets[tokenIndex]:c.offsets[tokenIndex+1]]
+	if list[0] != noRank {
+		set.list, set.count = list, len(list)
+		return
 	}
-	return c.postings[c.offsets[index]:c.offsets[index+1]]
+	set.count, set.firstWord, set.bitmap = int(list[1]), int(list[2]), c.bitmaps[int(list[4])|int(list[5])<<16:][:list[3]]
 }
 
-// appendContainers appends the containers of c that have not expired.
-func (c *chunk) appendContainers(containers []Container) []Container {
-	counts := make([]int32, len(c.headers))
-	for _, rank := range c.postings {
-		counts[rank]++
+func (c *chunk) findRankSet(token uint64) (set rankSet) {
+	if tokenIndex := c.findToken(token); tokenIndex >= 0 {
+		c.readRankSet(tokenIndex, &set)
 	}
-	lists, storage := make([][]uint64, len(c.headers)), make([]uint64, len(c.postings))
-	for rank, count := range counts {
-		lists[rank], storage = storage[:0:count], storage[count:]
-	}
-	for index, token := range c.tokens {
-		for _, rank := range c.postings[c.offsets[index]:c.offsets[index+1]] {
-			lists[rank] = append(lists[rank], token)
-		}
-	}
-	for rank, lifetime := range c.lifetimes {
-		if lifetime != expiredLifetime {
-			containers = append(containers, Container{header: c.headers[rank], lifetime: lifetime, tokens: lists[rank]})
-		}
-	}
-	return containers
+	return set
 }
 
 // getMemorySize returns the bytes of c's arrays.

@@ -1,6 +1,7 @@
 package subset
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -15,23 +16,24 @@ var expiredLifetime = model.TimeRange{From: math.MaxInt64, To: math.MaxInt64}
 type Index struct{ chunks []*chunk }
 
 // AddContainers returns an index that also has containers, which it reorders. It merges them with the newest chunks
-// while those are of similar size and have at most maxTokenCount tokens together. That bounds the memory of the call.
-func (x Index) AddContainers(containers []Container, maxTokenCount int, yield func()) Index {
-	chunks, tokenCount := slices.Clone(x.chunks), 0
-	for index := range containers {
-		tokenCount += containers[index].CountTokens()
-	}
-	for len(chunks) > 0 {
-		last := chunks[len(chunks)-1]
-		if last.spilled != nil || len(last.postings) > min(2*tokenCount, maxTokenCount-tokenCount) ||
-			len(last.headers)+len(containers) > maxChunkLength {
-			break
-		}
-		chunks, tokenCount = chunks[:len(chunks)-1], tokenCount+len(last.postings)
-		containers = last.appendContainers(slices.Clip(containers))
-	}
+// while those are of similar size and have at most maxChunkSize bytes together. That bounds the memory of the call.
+func (x Index) AddContainers(containers []Container, maxChunkSize int, yield func()) Index {
+	chunks := slices.Clone(x.chunks)
 	for part := range slices.Chunk(containers, maxChunkLength) {
-		chunks = append(chunks, buildChunk(part, yield))
+		added := buildChunk(part, yield)
+		for len(chunks) > 0 {
+			last, addedSize := chunks[len(chunks)-1], added.getMemorySize()
+			if last.spilled != nil || last.getMemorySize() > min(2*addedSize, maxChunkSize-addedSize) ||
+				len(last.headers)+len(added.headers) > maxChunkLength {
+				break
+			}
+			merged := mergeChunks(last, added, maxChunkSize, yield)
+			if merged == nil {
+				break
+			}
+			chunks, added = chunks[:len(chunks)-1], merged
+		}
+		chunks = append(chunks, added)
 	}
 	return Index{chunks: chunks}
 }
@@ -92,8 +94,8 @@ func (x Index) IsMostlyExpired() bool {
 	return excess > 0
 }
 
-// FindMatches returns the best container of each of candidates.
-func (x Index) FindMatches(candidates []Candidate, yield func()) (_ []Match, err error) {
+// FindMatches returns the best container of each of candidates. It fails once ctx has ended.
+func (x Index) FindMatches(ctx context.Context, candidates []Candidate, yield func()) (_ []Match, err error) {
 	var search chunkSearch
 	matches, buffer := make([]Match, len(candidates)), new(chunk)
 	for _, c := range x.chunks {
@@ -101,13 +103,17 @@ func (x Index) FindMatches(candidates []Candidate, yield func()) (_ []Match, err
 		if err != nil {
 			return nil, err
 		}
+		search.truncated = search.findRankSet(truncatedToken)
 		for index := range candidates {
 			if index%yieldInterval == 0 {
+				if err := ctx.Err(); err != nil {
+					return nil, err
+				}
 				yield()
 			}
 			search.candidate, search.best = &candidates[index], &matches[index]
-			search.searchUntruncated()
-			if len(search.truncated) > 0 {
+			search.searchByTokens()
+			if search.truncated.count > 0 {
 				search.searchTruncated()
 			}
 		}

@@ -22,6 +22,8 @@ const serviceMask = shape.ServiceMask
 var (
 	// universalToken is in every shape.
 	universalToken = xxh3.HashString("any shape")
+	// truncatedToken is in every truncated shape.
+	truncatedToken = xxh3.HashString("truncated shape")
 	// anyOmissionToken is in a truncated shape that may omit spans of any service.
 	anyOmissionToken = xxh3.HashString("any service")
 )
@@ -66,8 +68,7 @@ type header struct {
 	fingerprint model.Fingerprint
 	root        root
 	// size counts the labels, including those that a truncation omits.
-	size        int32
-	isTruncated bool
+	size int32
 	// hasVariants is false for a shape of an earlier release, which is compared by display text alone.
 	hasVariants bool
 }
@@ -87,12 +88,12 @@ func NewContainer(fingerprint model.Fingerprint, lifetime model.TimeRange, flow 
 	container := Container{
 		header: header{
 			fingerprint: fingerprint, root: describeRoot(flow),
-			size: int32(flow.SpanCount - flow.IgnoredCount), isTruncated: flow.IsTruncated(), hasVariants: flow.HasVariants(),
+			size: int32(flow.SpanCount - flow.IgnoredCount), hasVariants: flow.HasVariants(),
 		},
 		lifetime: lifetime, tokens: append(append(text.tokens, variants.tokens...), universalToken),
 	}
-	if container.isTruncated {
-		container.tokens = append(container.tokens, listOmissionTokens(flow)...)
+	if flow.IsTruncated() {
+		container.tokens = append(append(container.tokens, truncatedToken), listOmissionTokens(flow)...)
 	}
 	return container, container.root.kind != shape.SeveralRoots
 }

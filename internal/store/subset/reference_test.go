@@ -132,8 +132,8 @@ func TestIndexAgreesWithAScanOfAllShapes(t *testing.T) {
 		records := generateRecords(t, random, rules)
 		var index subset.Index
 		for batch := range slices.Chunk(records, 1+random.IntN(20)) {
-			index = addRecords(index, shortLifetimeEnd, random.IntN(1000), batch...)
-			spilled, err := index.SpillChunks(new(memoryStore), int(seed%3)*20_000, 100)
+			index = addRecords(index, shortLifetimeEnd, random.IntN(18_000), batch...)
+			spilled, err := index.SpillChunks(new(memoryStore), int(seed%3)*20_000, 1800)
 			require.NoError(t, err)
 			index = spilled
 		}
@@ -214,7 +214,7 @@ func TestListsSurviveTheirEncodings(t *testing.T) {
 	for _, r := range records {
 		expected.Candidates = append(expected.Candidates, r.buildCandidate(new(model.IdentityRules)))
 	}
-	matches, err := addRecords(subset.Index{}, 100, 0, records...).FindMatches(expected.Candidates, skipYield)
+	matches, err := addRecords(subset.Index{}, 100, 0, records...).FindMatches(t.Context(), expected.Candidates, skipYield)
 	require.NoError(t, err)
 	expected.Matches = matches
 	require.NoError(t, codec.Decode(codec.Encode(expected), &actual))

@@ -1,9 +1,12 @@
 package subset
 
 import (
-	"slices"
+	"math/bits"
 	"sort"
 )
+
+// A search intersects the rank sets of a candidate's tokens, wordBits containers at a time and the rarest sets first.
+// So it costs little for each container even where thousands of variants of one flow share all of their labels.
 
 // chunkSearch is the search of one chunk for one candidate after another.
 type chunkSearch struct {
@@ -11,91 +14,165 @@ type chunkSearch struct {
 	candidate *Candidate
 	// best is the best match so far.
 	best *Match
-	// lists is a buffer for the postings of the candidate's tokens.
-	lists [][]uint16
+	// truncated has the truncated containers.
+	truncated rankSet
+	// sets and tokens are buffers for the candidate.
+	sets   []rankSet
+	tokens []uint64
 }
 
-func (c *chunk) getMatch(rank uint16) Match {
+func (c *chunk) getMatch(rank int) Match {
 	return Match{Fingerprint: c.headers[rank].fingerprint, Size: c.headers[rank].size, End: c.lifetimes[rank].To}
 }
 
-func hasRank(ranks []uint16, rank uint16) bool {
-	_, isFound := slices.BinarySearch(ranks, rank)
-	return isFound
-}
-
-// selectBySize returns those of the ascending ranks that are large enough, and not larger than the best match.
-func (s *chunkSearch) selectBySize(ranks []uint16) []uint16 {
+// selectBySize returns the positions in [from, to) of the containers that are large enough, and not larger than the
+// best match, among count ones in ascending order of rank.
+func (s *chunkSearch) selectBySize(count int, getRank func(position int) int) (from, to int) {
 	countBelow := func(size int32) int {
-		return sort.Search(len(ranks), func(index int) bool { return s.headers[ranks[index]].size >= size })
+		return sort.Search(count, func(position int) bool { return s.headers[getRank(position)].size >= size })
 	}
 	if s.best.IsFound() {
-		ranks = ranks[:countBelow(s.best.Size+1)]
+		count = countBelow(s.best.Size + 1)
 	}
-	return ranks[countBelow(s.candidate.minSize):]
+	return countBelow(s.candidate.minSize), count
 }
 
-// isEligible applies the parts of the rule that concern no token.
-func (s *chunkSearch) isEligible(rank uint16) bool {
-	container := &s.headers[rank]
-	return s.candidate.root.mayRemainOf(container.root) && s.lifetimes[rank].From <= s.candidate.Start &&
-		container.fingerprint != s.candidate.Fingerprint
-}
-
-func (s *chunkSearch) offerMatch(rank uint16) {
-	if match := s.getMatch(rank); match.Precedes(*s.best) {
-		*s.best = match
+// scanWords offers the first eligible container of ranks that has signature, and whose bit selectBits keeps.
+func (s *chunkSearch) scanWords(ranks *rankSet, signature uint64, selectBits func(index int, word uint64) uint64) {
+	if ranks.bitmap != nil {
+		from, to := s.selectBySize(len(s.headers), func(rank int) int { return rank })
+		end := min((to+wordBits-1)/wordBits, ranks.firstWord+len(ranks.bitmap))
+		for index := max(from/wordBits, ranks.firstWord); index < end; index++ {
+			if word := ranks.getBitmapWord(index); word != 0 && s.offerFirst(index, selectBits(index, word)) {
+				return
+			}
+		}
+		return
+	}
+	from, to := s.selectBySize(len(ranks.list), func(position int) int { return int(ranks.list[position]) })
+	for list := ranks.list[from:to]; len(list) > 0; {
+		index, word := int(list[0]/wordBits), uint64(0)
+		for ; len(list) > 0 && int(list[0]/wordBits) == index; list = list[1:] {
+			if s.signatures[list[0]]&signature == signature {
+				word |= 1 << (list[0] % wordBits)
+			}
+		}
+		if word != 0 && s.offerFirst(index, selectBits(index, word)) {
+			return
+		}
 	}
 }
 
-// searchUntruncated scans the postings of the candidate's rarest token.
-func (s *chunkSearch) searchUntruncated() {
-	var rarest []uint16
-	s.lists = s.lists[:0]
+// offerFirst applies the parts of the rule that concern no token to the containers of the word at index, and reports
+// whether one satisfies them.
+func (s *chunkSearch) offerFirst(index int, word uint64) bool {
+	for ; word != 0; word &= word - 1 {
+		rank := index*wordBits + bits.TrailingZeros64(word)
+		container := &s.headers[rank]
+		if container.size >= s.candidate.minSize && s.candidate.root.mayRemainOf(container.root) &&
+			s.lifetimes[rank].From <= s.candidate.Start && container.fingerprint != s.candidate.Fingerprint {
+			if match := s.getMatch(rank); match.Precedes(*s.best) {
+				*s.best = match
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// searchByTokens finds the containers that have every token of the candidate.
+func (s *chunkSearch) searchByTokens() {
 	text, variants := s.candidate.splitTokens()
-	for _, token := range text {
-		list := s.getPostings(token)
-		if len(list) == 0 {
-			return
-		}
-		s.lists = append(s.lists, list)
-		if rarest == nil || len(list) < len(rarest) {
-			rarest = list
-		}
+	if !s.findSets(text) {
+		return
 	}
-	signature := computeSignature(text)
-	for _, rank := range s.selectBySize(rarest) {
-		if s.signatures[rank]&signature == signature && !s.headers[rank].isTruncated && s.isEligible(rank) &&
-			!slices.ContainsFunc(s.lists, func(list []uint16) bool { return !hasRank(list, rank) }) &&
-			s.hasVariants(rank, variants) {
-			s.offerMatch(rank)
-			return
+	rarest, others := &s.sets[0], s.sets[1:]
+	s.scanWords(rarest, computeSignature(text), func(index int, word uint64) uint64 {
+		for position := 0; position < len(others) && word != 0; position++ {
+			if set := &others[position]; set.bitmap != nil {
+				word &= set.getBitmapWord(index)
+			} else {
+				word &= set.getWord(index)
+			}
 		}
-	}
+		return s.selectByVariants(index, word, variants)
+	})
 }
 
-// hasVariants reports whether the untruncated container at rank has the tokens variants, or has no variants at all.
-func (s *chunkSearch) hasVariants(rank uint16, variants []uint64) bool {
-	return !s.headers[rank].hasVariants ||
-		!slices.ContainsFunc(variants, func(token uint64) bool { return !hasRank(s.getPostings(token), rank) })
+// findSets reports whether each of tokens is in some container. If so, s.sets has their rank sets: first the smallest,
+// and then those below the mean size. It omits further sets that have every container.
+func (s *chunkSearch) findSets(tokens []uint64) bool {
+	s.sets = s.sets[:0]
+	totalCount := 0
+	for _, token := range tokens {
+		tokenIndex := s.findToken(token)
+		if tokenIndex < 0 {
+			return false
+		}
+		s.sets = append(s.sets, rankSet{})
+		added := &s.sets[len(s.sets)-1]
+		if s.readRankSet(tokenIndex, added); added.count == len(s.headers) && len(s.sets) > 1 {
+			s.sets = s.sets[:len(s.sets)-1]
+		} else {
+			totalCount += added.count
+		}
+	}
+	smallCount := 0
+	for position := range s.sets {
+		if s.sets[position].count*len(s.sets) <= totalCount {
+			s.sets[smallCount], s.sets[position] = s.sets[position], s.sets[smallCount]
+			if s.sets[smallCount].count < s.sets[0].count {
+				s.sets[0], s.sets[smallCount] = s.sets[smallCount], s.sets[0]
+			}
+			smallCount++
+		}
+	}
+	return true
 }
 
-// searchTruncated tries each truncated container, because those have labels that no list of postings shows.
+// searchTruncated finds the truncated containers, which have labels that no token shows.
 func (s *chunkSearch) searchTruncated() {
-	for _, rank := range s.selectBySize(s.truncated) {
-		if s.isEligible(rank) && s.isInTruncated(rank) {
-			s.offerMatch(rank)
-			return
+	text, variants := s.candidate.splitTokens()
+	s.tokens = append(s.tokens[:0], text...)
+	s.scanWords(&s.truncated, 0, func(index int, word uint64) uint64 {
+		hasAnyLabel := word & s.findWord(anyOmissionToken, index)
+		word &^= hasAnyLabel
+		// A token that excludes a container probably excludes the next ones too, so it moves to the front.
+		for position, frontCount := 0, 0; position < len(s.tokens) && word != 0; position++ {
+			if remaining := s.selectByLabel(index, word, s.tokens[position]); remaining != word {
+				s.tokens[frontCount], s.tokens[position] = s.tokens[position], s.tokens[frontCount]
+				word, frontCount = remaining, frontCount+1
+			}
 		}
-	}
+		return hasAnyLabel | s.selectByVariants(index, word, variants)
+	})
 }
 
-func (s *chunkSearch) isInTruncated(rank uint16) bool {
-	hasToken := func(token uint64) bool { return hasRank(s.getPostings(token), rank) }
-	lacksLabel := func(token uint64) bool { return !hasToken(token) && !hasToken(getOmissionToken(token)) }
-	tokens := s.candidate.Tokens
-	if !s.headers[rank].hasVariants {
-		tokens, _ = s.candidate.splitTokens()
+// selectByLabel keeps the containers of the word at index that have token, or omit its service.
+func (s *chunkSearch) selectByLabel(index int, word, token uint64) uint64 {
+	lacking := word &^ s.findWord(token, index)
+	if lacking != 0 && s.truncated.count > 0 {
+		lacking &^= s.findWord(getOmissionToken(token), index)
 	}
-	return hasToken(anyOmissionToken) || !slices.ContainsFunc(tokens, lacksLabel)
+	return word &^ lacking
+}
+
+// selectByVariants keeps the containers of the word at index that have the labels variants, or no variants at all.
+func (s *chunkSearch) selectByVariants(index int, word uint64, variants []uint64) uint64 {
+	remaining := word
+	for position := 0; position < len(variants) && remaining != 0; position++ {
+		remaining = s.selectByLabel(index, remaining, variants[position])
+	}
+	for lacking := word &^ remaining; lacking != 0; lacking &= lacking - 1 {
+		if bit := bits.TrailingZeros64(lacking); !s.headers[index*wordBits+bit].hasVariants {
+			remaining |= 1 << bit
+		}
+	}
+	return remaining
+}
+
+// findWord returns the word at index of the rank set of token.
+func (c *chunk) findWord(token uint64, index int) uint64 {
+	set := c.findRankSet(token)
+	return set.getWord(index)
 }

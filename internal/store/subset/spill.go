@@ -43,7 +43,7 @@ func (c *chunk) listParts(sizes []int) [][]byte {
 	return [][]byte{
 		resizeArray(&c.headers, sizes[0]), resizeArray(&c.signatures, sizes[1]), resizeArray(&c.tokens, sizes[2]),
 		resizeArray(&c.offsets, sizes[3]), resizeArray(&c.postings, sizes[4]), resizeArray(&c.directory, sizes[5]),
-		resizeArray(&c.truncated, sizes[6]),
+		resizeArray(&c.bitmaps, sizes[6]),
 	}
 }
 
@@ -67,21 +67,23 @@ func (c *chunk) loadArrays(buffer *chunk) (*chunk, error) {
 }
 
 // SpillChunks returns an index whose oldest chunks are in store, so that it has at most maxSize bytes in memory. The
-// lifetimes always stay, and so do the newest chunks, which AddContainers can still merge within maxTokenCount.
-func (x Index) SpillChunks(store Store, maxSize, maxTokenCount int) (Index, error) {
-	chunks, size, tokenCount := slices.Clone(x.chunks), x.GetMemorySize(), 0
+// lifetimes always stay, and so do the newest chunks, which AddContainers can still merge within maxChunkSize bytes.
+func (x Index) SpillChunks(store Store, maxSize, maxChunkSize int) (Index, error) {
+	chunks, size, unspilledSize := slices.Clone(x.chunks), x.GetMemorySize(), 0
 	for _, c := range chunks {
-		tokenCount += len(c.postings)
+		if c.spilled == nil {
+			unspilledSize += c.getMemorySize()
+		}
 	}
 	for index, c := range x.chunks {
-		if c.spilled != nil || size <= maxSize || tokenCount <= maxTokenCount {
+		if c.spilled != nil || size <= maxSize || unspilledSize <= maxChunkSize {
 			continue
 		}
 		spilled, err := c.spillArrays(store)
 		if err != nil {
 			return x, err
 		}
-		chunks[index], tokenCount = spilled, tokenCount-len(c.postings)
+		chunks[index], unspilledSize = spilled, unspilledSize-c.getMemorySize()
 		size -= c.getMemorySize() - spilled.getMemorySize()
 	}
 	return Index{chunks: chunks}, nil

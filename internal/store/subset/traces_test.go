@@ -165,7 +165,7 @@ func tearSpans(random *rand.Rand, spans []span) []span {
 func skipYield() {}
 
 // addRecords adds records, each with a lifetime that ends at end, as one batch.
-func addRecords(index subset.Index, end model.Time, maxTokenCount int, records ...*record) subset.Index {
+func addRecords(index subset.Index, end model.Time, maxChunkSize int, records ...*record) subset.Index {
 	var containers []subset.Container
 	for _, added := range records {
 		lifetime := model.TimeRange{From: added.start, To: end}
@@ -174,11 +174,11 @@ func addRecords(index subset.Index, end model.Time, maxTokenCount int, records .
 			containers = append(containers, container)
 		}
 	}
-	return index.AddContainers(containers, maxTokenCount, skipYield)
+	return index.AddContainers(containers, maxChunkSize, skipYield)
 }
 
 func findMatch(t *testing.T, index subset.Index, candidate *record, rules *model.IdentityRules) subset.Match {
-	matches, err := index.FindMatches([]subset.Candidate{candidate.buildCandidate(rules)}, skipYield)
+	matches, err := index.FindMatches(t.Context(), []subset.Candidate{candidate.buildCandidate(rules)}, skipYield)
 	require.NoError(t, err)
 	return matches[0]
 }
