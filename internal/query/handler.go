@@ -99,6 +99,7 @@ type Handler struct {
 
 // New returns a handler whose reads fail with 503 until SetClients is called.
 func New(config Config) *Handler {
+	config.Gate = config.Gate.GetReadGate()
 	h := &Handler{
 		config:        config,
 		mux:           http.NewServeMux(),

@@ -107,7 +107,7 @@ func (h *Handler) adaptStreamer(stream func(context.Context, Request, *ResponseS
 				Gate: h.config.Gate, Parameters: newParameters(request), State: state, handler: h, timer: output.readTimer,
 			}, output)
 		}
-		if err != nil && ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil && request.Context().Err() == nil {
 			return fmt.Errorf("no answer within %s: %w", readTimeout, err)
 		}
 		return err

@@ -40,6 +40,9 @@ func NewReader(source pebble.Reader, prefix []byte, gate *priority.Gate) *Reader
 // SetContext makes the methods that read many keys fail once ctx has ended.
 func (r *Reader) SetContext(ctx context.Context) { r.ctx = ctx }
 
+// UseReadGate gives r the priority of a user's read. It must be called at most once.
+func (r *Reader) UseReadGate() { r.gate = r.gate.GetReadGate() }
+
 // BeginStep precedes each seek or step of an iterator, and each step of long work on what has been read.
 func (r *Reader) BeginStep() error {
 	r.gate.YieldToRequests()

@@ -32,6 +32,9 @@ type Gate struct {
 	scanSlices, backgroundSlices *timeSliceQueue
 	maintenance                  maintenanceQueue
 	transfers                    transferPacer
+	// readGate is the result of GetReadGate. Only that has readTurn, which is a lock.
+	readGate *Gate
+	readTurn chan struct{}
 }
 
 // NewGate returns the Gate for a process.
@@ -52,7 +55,17 @@ func NewGateWithSchedulers(coreCount int, scanScheduler, backgroundScheduler Sch
 	g.scans = workerpool.New(max(coreCount, minScanSlots), g.runScan)
 	backgroundSlices.sharesSlices = coreCount > 1
 	backgroundSlices.areCommitsOnTime = g.transfers.isUnpaced
+	g.readGate = &Gate{coreCount: coreCount, backgroundSlices: backgroundSlices, readTurn: make(chan struct{}, 1)}
 	return g
+}
+
+// GetReadGate returns the gate for users' reads, which has only YieldToRequests and GetCoreCount. Its callers together
+// get the share of one goroutine of background work, so no number of them starves the decisions.
+func (g *Gate) GetReadGate() *Gate {
+	if g == nil {
+		return nil
+	}
+	return g.readGate
 }
 
 // GetCoreCount returns the number of cores that the process may use.
@@ -80,9 +93,14 @@ func (g *Gate) YieldToCommits() {
 // YieldToRequests waits while other goroutines need the caller's processor. Background work calls it at least once per
 // millisecond of CPU time, without a lock that a commit or a heartbeat needs. Most calls only read the clock.
 func (g *Gate) YieldToRequests() {
-	if g != nil {
-		g.backgroundSlices.waitForTimeSlice()
+	if g == nil || g.backgroundSlices.getTime() < g.backgroundSlices.sliceEnd.Load() {
+		return
 	}
+	if g.readTurn != nil {
+		g.readTurn <- struct{}{}
+		defer func() { <-g.readTurn }()
+	}
+	g.backgroundSlices.waitForTimeSlice()
 }
 
 // YieldToDecisions is YieldToRequests for work that no decision waits for, such as rebalancing. It also waits for the

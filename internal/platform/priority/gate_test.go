@@ -282,3 +282,21 @@ func TestScansThatNeverBlockLeaveTheRunQueue(t *testing.T) {
 	scans.Wait()
 	require.True(t, hasQueued.Load())
 }
+
+// slowScheduler has a backlog whenever a time slice has just ended, so each goroutine waits for its own.
+type slowScheduler struct{ busyScheduler }
+
+func (*slowScheduler) WaitForNetworkPoll() { time.Sleep(timeSlice) }
+
+func TestAnyNumberOfReadsDelaysOtherBackgroundWorkLikeOneGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGateWithSchedulers(1, nil, &slowScheduler{})
+		var reads sync.WaitGroup
+		for range 100 {
+			reads.Go(gate.GetReadGate().YieldToRequests)
+		}
+		synctest.Wait()
+		require.LessOrEqual(t, measureYield(gate), 2*timeSlice)
+		reads.Wait()
+	})
+}

@@ -15,7 +15,7 @@ const (
 	staleSnapshotDelay = 2 * time.Millisecond
 	// pageCopyCount counts a page's items, their encoding, and the garbage from growing both.
 	pageCopyCount = 3
-	// maxConcurrentPages limits the share of a node's background CPU time that reads take from decisions.
+	// maxConcurrentPages limits the pages that share the CPU time of reads, so that each ends soon.
 	maxConcurrentPages = 8
 	// maxPageTime is the time after which a page takes no further item, so that it soon frees its part of the budget.
 	maxPageTime = minAttemptTimeout / 3
@@ -66,7 +66,10 @@ func handleRead[Argument, Result any](
 		}
 		job.isQueued.Store(false)
 		s.jobs.advanceCount.Add(1)
-		return readSnapshot(ctx, s, shard, job, argument, read)
+		return readSnapshot(ctx, s, shard, job, argument, func(snapshot *Snapshot, argument Argument) Result {
+			snapshot.reader.UseReadGate()
+			return read(snapshot, argument)
+		})
 	})
 }
 
