@@ -16,6 +16,10 @@ var (
 	ErrNotLeader = errors.New("this node is not the leader of the Raft group")
 	// ErrOutcomeUnknown means that leadership ended after the command was appended. It may still commit.
 	ErrOutcomeUnknown = errors.New("leadership ended before the command was applied")
+	// ErrRowUnreadable means that neither this node nor a replica that has answered can read an attached row.
+	ErrRowUnreadable = raftstore.ErrRowUnreadable
+	// ErrRowLost accompanies ErrRowUnreadable if all replicas have answered.
+	ErrRowLost = raftstore.ErrRowLost
 )
 
 // These types are part of this package's interface, so that its users need not know the store.

@@ -131,6 +131,23 @@ func TestVerdictAndSealingWaitForAnEarlierRecordOfAnotherShard(t *testing.T) {
 	})
 }
 
+func TestLargeRecordOfAKnownFlowDelaysNoLaterVerdictOrBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, large, torn := newFan(0, 0, 7), newLargeTrace(newFan(1, bucket, 7)), newFan(2, 2*bucket, 6)
+		p := newPipeline(1, []*trace{first, large, torn})
+		p.traceSize, p.blockedID = 1<<30, large.ID
+		f := startFixture(t, 1, p)
+		f.reportUntilDeadline(origin + 2*bucket)
+		require.Equal(t, verdict{registry.SubsetFlow, first.getFingerprint()}, f.readVerdicts()[torn.TraceKey])
+		require.False(t, f.isSealed(origin+bucket))
+		require.True(t, f.isSealed(origin+2*bucket))
+
+		close(p.unblocked)
+		f.waitUntilIdle()
+		require.Equal(t, judgeByScan(p.traces), f.readVerdicts())
+	})
+}
+
 func TestOnlyRetainedShapesContainAFlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const later = 40 * bucket

@@ -83,9 +83,11 @@ func (s *Snapshot) addBatch(
 			headers[index] = nil
 		}
 	}
-	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
-		candidate := s.buildCandidate(keys[index].Fingerprint, headers[index], flow, identity)
-		set.Candidates, set.tokenCount = append(set.Candidates, candidate), set.tokenCount+len(candidate.Tokens)
+	s.visitShapes(headers, identity, func(index int, flow *shape.Shape) bool {
+		if flow != nil { // A record without a shape gets no verdict, and every read of it fails.
+			candidate := s.buildCandidate(keys[index].Fingerprint, headers[index], flow, identity)
+			set.Candidates, set.tokenCount = append(set.Candidates, candidate), set.tokenCount+len(candidate.Tokens)
+		}
 		remainingCount--
 		return set.tokenCount < maxCandidateTokens
 	})
@@ -102,8 +104,9 @@ func (s *Snapshot) buildCandidate(
 	rules, labels := identity.GetRules(start), flow.CountKeys()
 	if flow.IsTruncated() {
 		var counter shape.KeyCounter
-		s.visitRepresentative(header, func(part []byte) error { return counter.AddSpans(part, rules) })
-		labels = counter.CountKeys()
+		if s.visitRepresentative(header, func(part []byte) error { return counter.AddSpans(part, rules) }) {
+			labels = counter.CountKeys()
+		}
 	}
 	return subset.NewCandidate(fingerprint, start, flow, labels, rules)
 }

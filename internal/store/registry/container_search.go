@@ -10,21 +10,21 @@ import (
 
 var findContainersMethod = newReadMethod[containerQuery, containerPage]("registry.FindContainers")
 
-// containerQuery is answered once the shard has every record that opened at or before NewestStart.
+// containerQuery is answered once the shard has every first record that opened at or before NewestStart.
 type containerQuery struct {
 	NewestStart model.Time
 	Candidates  subset.CandidateList `cbor:",omitempty"`
 }
 
 type containerPage struct {
-	// StoredTo is the window start before which the shard has every record.
+	// StoredTo is the window start before which the shard has the first record of every flow.
 	StoredTo model.Time
 	// Matches is for all candidates, or from a peer of model.FormatVersion6 for a prefix.
 	Matches subset.MatchList `cbor:",omitempty"`
 }
 
-// WaitForRecords waits until shard has every record that opened at or before start. It returns the window start before
-// which it has all of them. It needs model.FormatVersion6.
+// WaitForRecords waits until shard has every first record that opened at or before start. It returns the window start
+// before which it has all of them. It needs model.FormatVersion6.
 func (c *Client) WaitForRecords(ctx context.Context, shard model.Shard, start model.Time) (model.Time, error) {
 	page, err := callShard(ctx, c, findContainersMethod, shard, containerQuery{NewestStart: start})
 	return page.StoredTo, err

@@ -15,32 +15,39 @@ import (
 // containerPageSize is the number of flows that readContainers reads at once.
 const containerPageSize = 1024
 
-// visitShapes calls visit with the shape of each of headers that is not nil, until it returns false. It has about
-// maxPageSize bytes of them in memory.
-func (s *packSnapshot) visitShapes(headers []*Header, visit func(index int, flow *shape.Shape) bool) {
+// visitShapes calls visit with the shape of each of headers that is not nil, until it returns false. flow is nil if it
+// is lost. It has about maxPageSize bytes of them in memory.
+func (s *Snapshot) visitShapes(
+	headers []*Header, identity model.IdentityHistory, visit func(index int, flow *shape.Shape) bool,
+) {
 	var shapes shape.Decoder
 	for from := 0; from < len(headers) && s.err == nil; {
 		var indexes []int
-		var locations []Location
+		var batch []*Header
 		for size := 0; from < len(headers) && size < maxPageSize; from++ {
 			if header := headers[from]; header != nil {
-				indexes, locations = append(indexes, from), append(locations, header.shapeLocation)
+				indexes, batch = append(indexes, from), append(batch, header)
 				size += header.shapeLocation.size
 			}
 		}
-		for position, encoded := range s.readDataList(locations) {
-			flow, err := shapes.Decode(encoded)
-			s.recordError(err)
-			if s.err != nil || !visit(indexes[position], flow) {
+		for position, encoded := range s.readShapes(batch, identity) {
+			var flow *shape.Shape
+			var err error
+			if encoded != nil {
+				flow, err = shapes.Decode(encoded)
+			}
+			if s.recordError(err); s.err != nil || !visit(indexes[position], flow) {
 				return
 			}
 		}
 	}
 }
 
-// visitRepresentative passes the parts of header's representative to visit.
-func (s *packSnapshot) visitRepresentative(header *Header, visit func(part []byte) error) {
-	s.recordError(s.openTrace(header.location).VisitParts(maxInlineTraceSize, visit))
+// visitRepresentative passes the parts of header's representative to visit, and reports whether it has passed all. A
+// lost block does not fail s.
+func (s *packSnapshot) visitRepresentative(header *Header, visit func(part []byte) error) (isWhole bool) {
+	trace := s.openTrace(header.location)
+	return !s.CatchLostBlock(func() { s.recordError(trace.VisitParts(maxInlineTraceSize, visit)) }) && s.err == nil
 }
 
 // openTrace returns a trace that reads location in parts.
@@ -68,27 +75,33 @@ func (s *Snapshot) completeOmittedServices(header *Header, flow *shape.Shape) {
 	}
 	var describer otlp.Describer
 	spanCounts, rules := map[string]int{}, new(model.IdentityRules)
-	s.visitRepresentative(header, func(part []byte) error {
+	isWhole := s.visitRepresentative(header, func(part []byte) error {
 		return describer.VisitSpans(part, rules, func(span *otlp.SpanDescription) {
 			spanCounts[strings.Clone(span.Service)]++
 		})
 	})
-	flow.SetOmittedServices(spanCounts)
+	if isWhole {
+		flow.SetOmittedServices(spanCounts)
+	}
 }
 
-func appendContainer(
-	containers []subset.Container, fingerprint model.Fingerprint, lifetime model.TimeRange, flow *shape.Shape,
-) []subset.Container {
-	container, isValid := subset.NewContainer(fingerprint, lifetime, flow)
-	if !isValid {
-		return containers
+// addContainer takes a result of visitShapes. header may be nil if flow names all services that it omits.
+func (s *Snapshot) addContainer(
+	list *containerList, fingerprint model.Fingerprint, lifetime model.TimeRange, header *Header, flow *shape.Shape,
+) {
+	if flow == nil {
+		list.lost = append(list.lost, lostFlow{fingerprint: fingerprint, from: lifetime.From})
+		return
 	}
-	return append(containers, container)
+	s.completeOmittedServices(header, flow)
+	if container, isValid := subset.NewContainer(fingerprint, lifetime, flow); isValid {
+		list.containers = append(list.containers, container)
+	}
 }
 
 // readContainers returns the containers of a page of the flows from the key from on, and page.Next. No candidate opens
 // before the bucket of state.Cursor, so only the later flows need the header of their first record.
-func (s *Snapshot) readContainers(from key, state *state.State) (containers []subset.Container, next []byte) {
+func (s *Snapshot) readContainers(from key, state *state.State) (list containerList, next []byte) {
 	var keys []RecordKey
 	var lifetimes []model.TimeRange
 	var shapes shape.Decoder
@@ -106,7 +119,7 @@ func (s *Snapshot) readContainers(from key, state *state.State) (containers []su
 			decoded, err := shapes.Decode(flow.Shape)
 			s.recordError(err)
 			if err == nil && !mayLackLabels(decoded, flow.FirstSeen, state) && !omitsUnnamedServices(decoded) {
-				containers = appendContainer(containers, record.Fingerprint, lifetime, decoded)
+				s.addContainer(&list, record.Fingerprint, lifetime, nil, decoded)
 				return struct{}{}, idSize
 			}
 		}
@@ -115,33 +128,33 @@ func (s *Snapshot) readContainers(from key, state *state.State) (containers []su
 	}).Next
 	// A first record that is a large trace may not be stored yet. It then follows in a batch of first records.
 	headers := s.GetHeaders(keys)
-	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
+	s.visitShapes(headers, state.Identity, func(index int, flow *shape.Shape) bool {
 		if lifetimes[index].From >= exactFrom {
 			lifetimes[index].From = headers[index].Representative.Start
 		}
-		flow = s.completeShape(headers[index], flow, state)
-		s.completeOmittedServices(headers[index], flow)
-		containers = appendContainer(containers, keys[index].Fingerprint, lifetimes[index], flow)
+		if flow != nil {
+			flow = s.completeShape(headers[index], flow, state)
+		}
+		s.addContainer(&list, keys[index].Fingerprint, lifetimes[index], headers[index], flow)
 		return true
 	})
-	return containers, next
+	return list, next
 }
 
 // readFirstContainers returns the containers of keys, which are in a batch of first records. The index
 // may have a few of them already.
-func (s *Snapshot) readFirstContainers(keys []RecordKey) (containers []subset.Container) {
+func (s *Snapshot) readFirstContainers(keys []RecordKey, identity model.IdentityHistory) (list containerList) {
 	headers := s.GetHeaders(keys)
-	s.visitShapes(headers, func(index int, flow *shape.Shape) bool {
+	s.visitShapes(headers, identity, func(index int, flow *shape.Shape) bool {
 		record, header := keys[index], headers[index]
 		lifetime := model.TimeRange{From: header.FirstSeen, To: record.Bucket.Add(s.settings.Bucket)}
 		if header.FirstSeen == record.Bucket {
 			lifetime.From = header.Representative.Start
 		}
-		s.completeOmittedServices(header, flow)
-		containers = appendContainer(containers, record.Fingerprint, lifetime, flow)
+		s.addContainer(&list, record.Fingerprint, lifetime, header, flow)
 		return true
 	})
-	return containers
+	return list
 }
 
 // getLifetimes returns the times from the first bucket to the end of the last for each of fingerprints, or zero.

@@ -75,3 +75,10 @@ func (s *Snapshot) BeginStep() bool {
 
 // RecordError fails the read.
 func (s *Snapshot) RecordError(err error) { s.recordError(err) }
+
+// FindLostParts reports which of the shape and the representative of record no replica has.
+func (s *Snapshot) FindLostParts(record RecordKey) (isShapeLost, isTraceLost bool) {
+	header := s.GetHeader(record)
+	isLost := func(location Location) bool { return s.CatchLostBlock(func() { s.readDataList([]Location{location}) }) }
+	return isLost(header.shapeLocation), isLost(header.location)
+}

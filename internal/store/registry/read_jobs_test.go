@@ -76,8 +76,9 @@ func TestEachOfManySlowReadsRunsOnceAndSucceeds(t *testing.T) {
 					argument := slowRead{Number: number, StepCount: 1 << random.IntN(7), StepTime: 300 * time.Millisecond}
 					reads.Go(func() {
 						result, err := f.callRead(t.Context(), argument)
-						assert.NoError(t, err)
-						assert.Equal(t, number, result)
+						if assert.NoError(t, err) {
+							assert.Equal(t, number, result)
+						}
 					})
 				}
 				reads.Wait()

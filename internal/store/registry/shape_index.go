@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +33,7 @@ const (
 type indexVersion struct {
 	shapes  subset.Index
 	scratch *scratchFile
-	// storedTo is the result of ShardState.getStoredTo, expiredBefore its ExpiredBefore and nextNumber its NextTaskNumber.
+	// storedTo is the result of Snapshot.findShapesEnd, and the next two are ShardState.ExpiredBefore and NextTaskNumber.
 	storedTo, expiredBefore model.Time
 	nextNumber              uint64
 	// size and spilledSize are the bytes of shapes in memory and in scratch.
@@ -72,6 +73,24 @@ func (s *ShardState) getStoredTo() model.Time {
 	return min(s.Progress.CompleteCursor, s.QueueHeads[IncompleteClaims], s.QueueHeads[LargeClaims])
 }
 
+// findShapesEnd returns the window start before which the shard has the first record of every flow. That is
+// getStoredTo without the large claims of flows from earlier buckets, which add no shape however long they take.
+func (s *Snapshot) findShapesEnd() model.Time {
+	end := min(s.State.Progress.CompleteCursor, s.State.QueueHeads[IncompleteClaims])
+	if s.State.QueueHeads[LargeClaims] >= end {
+		return end
+	}
+	for _, task := range s.ListTasks(LargeClaims, end, math.MaxInt) {
+		for _, claim := range task.Members {
+			lifetime := s.getLifetimes([]model.Fingerprint{claim.Record.Fingerprint})[0]
+			if lifetime.To == 0 || lifetime.From >= claim.Record.Bucket {
+				return task.ID.Anchor
+			}
+		}
+	}
+	return end
+}
+
 // IndexConfig configures RunShapeIndex.
 type IndexConfig struct {
 	// GetBudget returns the bytes of memory that the index may take now.
@@ -90,6 +109,9 @@ type indexer struct {
 	// pending has pendingTokens tokens, and is not in shapes yet.
 	pending       []subset.Container
 	pendingTokens int
+	lost          []lostFlow
+	// seen is the state that the index has followed last.
+	seen ShardState
 }
 
 // RunShapeIndex maintains the shard's shape index, until an error occurs.
@@ -121,13 +143,13 @@ func (x *indexer) loadShapes(ctx context.Context) error {
 		x.nextNumber, x.expiredBefore = snapshot.State.NextTaskNumber, snapshot.State.ExpiredBefore
 	})
 	for from := newKey(flowTable); err == nil && from != nil; {
-		var containers []subset.Container
+		var list containerList
 		err = x.shard.Read(func(snapshot *Snapshot) {
 			snapshot.reader.SetContext(ctx)
-			containers, from = snapshot.readContainers(from, x.shard.view.GetState())
+			list, from = snapshot.readContainers(from, x.shard.view.GetState())
 		})
 		if err == nil {
-			err = x.addContainers(ctx, containers)
+			err = x.addContainers(ctx, list)
 		}
 	}
 	return err
@@ -135,7 +157,9 @@ func (x *indexer) loadShapes(ctx context.Context) error {
 
 func (x *indexer) getChunkLimit() int { return min(x.getBudget()/chunkBudgetDivisor, maxChunkTokens) }
 
-func (x *indexer) addContainers(ctx context.Context, containers []subset.Container) (err error) {
+func (x *indexer) addContainers(ctx context.Context, list containerList) (err error) {
+	containers := list.containers
+	x.lost = append(x.lost, list.lost...)
 	for index := 0; index < len(containers) && err == nil; index++ {
 		x.gate.YieldToRequests()
 		x.pending = append(x.pending, containers[index])
@@ -163,7 +187,9 @@ func (x *indexer) flushContainers(ctx context.Context) (err error) {
 // followShard publishes the index after each change. It returns nil when the index must be loaded again.
 func (x *indexer) followShard(ctx context.Context) error {
 	hasChanged := func(state *ShardState) bool {
-		return state.getStoredTo() > x.storedTo || state.ExpiredBefore > x.expiredBefore ||
+		return state.Progress.CompleteCursor > x.seen.Progress.CompleteCursor || state.ExpiredBefore > x.expiredBefore ||
+			state.QueueHeads[IncompleteClaims] != x.seen.QueueHeads[IncompleteClaims] ||
+			state.QueueHeads[LargeClaims] != x.seen.QueueHeads[LargeClaims] ||
 			state.UnjudgedFrom != 0 && state.NextTaskNumber > x.nextNumber
 	}
 	for !x.shapes.IsMostlyExpired() {
@@ -182,7 +208,7 @@ func (x *indexer) followShard(ctx context.Context) error {
 }
 
 func (x *indexer) applyChanges(ctx context.Context, snapshot *Snapshot) {
-	state := &snapshot.State
+	state, identity := &snapshot.State, x.shard.view.GetState().Identity
 	if state.ExpiredBefore > x.expiredBefore {
 		snapshot.recordError(x.scratch.useFile(ctx, func() (err error) {
 			x.shapes, err = x.shapes.ExpireContainers(state.ExpiredBefore, snapshot.getLifetimes)
@@ -191,10 +217,17 @@ func (x *indexer) applyChanges(ctx context.Context, snapshot *Snapshot) {
 	}
 	snapshot.scanFirstRecords(func(id BatchID, members *decoder) bool {
 		if id.Number >= x.nextNumber {
-			snapshot.recordError(x.addContainers(ctx, snapshot.readFirstContainers(listRecordKeys(members.readMembers()))))
+			list := snapshot.readFirstContainers(listRecordKeys(members.readMembers()), identity)
+			snapshot.recordError(x.addContainers(ctx, list))
 		}
 		return true
 	})
+	if list := (containerList{lost: x.lost}); len(x.lost) > 0 {
+		snapshot.retryLostFlows(&list, identity)
+		x.lost = nil
+		snapshot.recordError(x.addContainers(ctx, list))
+	}
 	snapshot.recordError(x.flushContainers(ctx))
-	x.storedTo, x.expiredBefore, x.nextNumber = state.getStoredTo(), state.ExpiredBefore, state.NextTaskNumber
+	x.seen = *state
+	x.storedTo, x.expiredBefore, x.nextNumber = snapshot.findShapesEnd(), state.ExpiredBefore, state.NextTaskNumber
 }

@@ -25,7 +25,9 @@ func (s *Snapshot) completeShape(header *Header, stored *shape.Shape, state *sta
 	}
 	var builder shape.Builder
 	rules := state.Identity.GetRules(header.Representative.Start)
-	s.visitRepresentative(header, func(part []byte) error { return builder.AddSpans(part, rules) })
+	if !s.visitRepresentative(header, func(part []byte) error { return builder.AddSpans(part, rules) }) {
+		return stored
+	}
 	rebuilt, err := new(shape.Decoder).Decode(builder.Encode(stored.SpanCount, 0))
 	if s.recordError(err); s.err != nil {
 		return stored

@@ -92,12 +92,23 @@ func addTerms(
 			builder.addTerm(t, index/groupLength)
 		}
 	}
-	snapshot.VisitTraces(missing, func(index int, trace stored.Trace) error {
-		addTerm := func(hash uint64) { builder.addTerm(term(hash), groups[index]) }
-		return trace.VisitStoredParts(maxPartSize, func(part []byte) error {
-			filter.VisitTerms(part, addTerm)
-			return nil
+	readTerms := func(from, to int) {
+		snapshot.VisitTraces(missing[from:to], func(index int, trace stored.Trace) error {
+			addTerm := func(hash uint64) { builder.addTerm(term(hash), groups[from+index]) }
+			return trace.VisitStoredParts(maxPartSize, func(part []byte) error {
+				filter.VisitTerms(part, addTerm)
+				return nil
+			})
 		})
-	})
+	}
+	if !snapshot.CatchLostBlock(func() { readTerms(0, len(missing)) }) {
+		return starts
+	}
+	// A lost trace may match any filter, so only the searches whose ranges include it fail.
+	for index := range missing {
+		if snapshot.CatchLostBlock(func() { readTerms(index, index+1) }) {
+			builder.unindexed |= 1 << groups[index]
+		}
+	}
 	return starts
 }

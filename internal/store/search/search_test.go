@@ -256,3 +256,22 @@ func TestFewAdditionsAreIndexedOnceTheirBucketHasEnded(t *testing.T) {
 		f.requireMatches(model.TimeRange{To: math.MaxInt64})
 	})
 }
+
+func TestLostBlockFailsOnlyTheSearchesOfItsRangeAndStopsNoIndexing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.terms.Recent = NewRecentTerms(func() int { return 0 })
+		f.storeBucket(origin, 60)
+		time.Sleep(time.Second)
+		f.LoseBlocks(200, func() bool { return true })
+		f.storeBucket(origin+bucket, 2*segmentLength)
+		require.Equal(t, 2, f.runIndexer())
+		f.requireMatches(model.TimeRange{From: origin + bucket, To: math.MaxInt64})
+
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		query := Query{Filter: `{ span.payment = "p7" }`, Before: model.TraceKey{Start: math.MaxInt64}, Limit: 1}
+		_, err := ListMatches(ctx, f.Client, 0, query, func() {})
+		require.Error(t, err)
+	})
+}

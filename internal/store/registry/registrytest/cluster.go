@@ -3,6 +3,7 @@ package registrytest
 
 import (
 	"math"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -166,5 +167,18 @@ func CollectPages[Item any](items *[]Item) func([]Item) error {
 	return func(page []Item) error {
 		*items = append(*items, page...)
 		return nil
+	}
+}
+
+// LoseBlocks flips the same bits in the stored blocks of every replica: each interval bytes, if isSelected is true.
+func (c *Cluster) LoseBlocks(interval int64, isSelected func() bool) {
+	for _, file := range c.Nodes[0].Machine.ListFiles() {
+		for offset := interval / 2; strings.HasSuffix(file.Path, ".rows") && offset < file.Size; offset += interval {
+			if isSelected() {
+				for _, node := range c.Nodes[:ReplicaCount] {
+					require.NoError(c.t, node.Machine.FlipBit(file.Path, offset))
+				}
+			}
+		}
 	}
 }
