@@ -29,3 +29,5 @@ at 250 ms, it keeps up with a service that sent 1,000 small requests a second on
 
 On processes, [`spool-replay.py`](experiments/spool-replay.py) killed three nodes for 3 minutes under 200 agents, whose hosts sent batches every 5 s. Their spools had 1 kB to 3.2 MB, with a
 median of 26 kB. 87,971 of the outage's 90,000 traces arrived whole (97.7%), and no export failed. That is one run, on a busy machine.
+
+Half speed tore every trace that spanned over half a window, so [three passes by trace ID](bugs/spool-replay-tears-traces.md) have replaced it.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 
 	"flowdedup/internal/agent"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
 	"flowdedup/test/simcluster"
@@ -86,5 +88,153 @@ func TestTracesThatAgentsSpoolInAnOutageArriveWhole(t *testing.T) {
 		}
 		t.Logf("%d of %d traces are whole", wholeCount, traceCount)
 		require.GreaterOrEqual(t, wholeCount, traceCount*95/100)
+	})
+}
+
+func startSpoolingAgent(t *testing.T, c *simcluster.Cluster, name string) *simulatedAgent {
+	return startAgentOnMachine(t, c, name, agent.Config{SpoolDirectory: "/spool", SpoolSize: 1 << 30})
+}
+
+func listAllRecords(t *testing.T, c *simcluster.Cluster) (records []*api.Record) {
+	for _, bucket := range c.WaitUntilSealed(time.Now()) {
+		for record, err := range c.Client.ListRepresentatives(t.Context(), bucket.Start, nil) {
+			require.NoError(t, err)
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// Each trace is a flow of its own, whose root ends on another host nine tenths of a window after its child.
+func TestReplayKeepsSlowTracesWholeAndMarksThoseThatItTears(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const window, outage = 10 * time.Second, 4 * time.Minute
+		c := simcluster.New(t, model.Settings{Window: window, Bucket: time.Minute, Lookback: window, ShardCount: 2})
+		c.StartNodes()
+		c.WaitUntilReady()
+		agents := []*simulatedAgent{startSpoolingAgent(t, c, "first"), startSpoolingAgent(t, c, "second")}
+		var tasks sync.WaitGroup
+		tasks.Go(func() {
+			time.Sleep(window)
+			c.StopNodes()
+			time.Sleep(outage)
+			c.StartNodes()
+		})
+		traceCount := int((outage + 3*window).Seconds())
+		for number := range traceCount {
+			tasks.Go(func() {
+				for index, sender := range agents {
+					tasks.Go(func() {
+						answer, _ := sender.postSpans(harness.Span{
+							Trace: harness.NewTraceID(number), ID: uint64(2 - index), Parent: uint64(1 - index), Name: fmt.Sprint(number),
+						})
+						assert.Equal(t, http.StatusOK, answer.StatusCode, answer.Body)
+					})
+					time.Sleep(window * 9 / 10)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		tasks.Wait()
+		time.Sleep(2*outage + time.Minute)
+		wholeCount, unmarkedCount := 0, 0
+		for _, record := range listAllRecords(t, c) {
+			require.True(t, record.SpanCount == 2 || record.MayBePartial, "trace %s is torn, and not marked", record.TraceID)
+			wholeCount += record.SpanCount / 2
+			if !record.MayBePartial {
+				unmarkedCount++
+			}
+		}
+		t.Logf("%d of %d traces are whole, and %d are not marked", wholeCount, traceCount, unmarkedCount)
+		require.GreaterOrEqual(t, wholeCount, traceCount-int(2*window.Seconds()))
+		require.Greater(t, unmarkedCount, traceCount/4)
+	})
+}
+
+func TestReplayAfterARestoreTakesTwiceTheOutage(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		const outage = 30 * time.Second
+		agents := []*simulatedAgent{startSpoolingAgent(t, c, "first"), startSpoolingAgent(t, c, "second")}
+		var backups []simhost.Snapshot
+		for _, machine := range c.Machines {
+			backups = append(backups, machine.TakeSnapshot())
+		}
+		time.Sleep(3 * time.Minute)
+		agents[0].postSpan("shop", 0, 0)
+		c.StopNodes()
+		// An agent that starts in the outage learns its length from the other.
+		agents[1].stop()
+		agents[1].machine.Kill()
+		agents[1].start()
+		number := 0
+		for start := time.Now(); time.Since(start) < outage; time.Sleep(time.Second) {
+			number++
+			for index, sender := range agents {
+				answer, _ := sender.postSpans(harness.Span{
+					Trace: harness.NewTraceID(number), ID: uint64(index + 1), Parent: uint64(index), Name: fmt.Sprint(number),
+				})
+				require.Equal(t, "true", answer.Header.Get("flowdedup-spooled"))
+			}
+		}
+		for index, backup := range backups {
+			c.Machines[index].Crash()
+			c.Machines[index].RestoreSnapshot(backup)
+			c.Hosts[index] = c.Machines[index].Start()
+			c.RestoreDirectory(index, "restored")
+		}
+		c.StartNodes()
+		time.Sleep(2*outage + 45*time.Second)
+		records := listAllRecords(t, c)
+		require.Len(t, records, number)
+		for _, record := range records {
+			require.Equal(t, 2, record.SpanCount)
+		}
+	})
+}
+
+func TestSpooledRequestsThatAreTooLargeForTheLinkDelayNoOther(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		a, random := startSpoolingAgent(t, c, "agent"), rand.NewChaCha8([32]byte{})
+		a.machine.SetLink(simhost.Link{BytesPerSecond: 400 << 10, Destinations: c.Machines})
+		// The first request can be divided, and the others cannot.
+		for number, spanCount := range []int{20, 1, 1} {
+			spans := make([]harness.Span, spanCount)
+			for index := range spans {
+				body := make([]byte, 800<<10/spanCount)
+				_, _ = random.Read(body)
+				spans[index] = harness.Span{
+					Trace: harness.NewTraceID(100*number + index + 100), Service: "shop", Name: fmt.Sprint("large ", number, index),
+					Attributes: map[string]any{"body": body},
+				}
+			}
+			answer, _ := a.postSpans(spans...)
+			require.Equal(t, "true", answer.Header.Get("flowdedup-spooled"))
+		}
+		time.Sleep(30 * time.Second)
+		for number := range 60 {
+			answer, _ := a.postSpan("shop", number, 0)
+			require.NotEmpty(t, answer.Header.Get("flowdedup-arrival-ms"), answer.Body)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, 20, strings.Count(strings.Join(listStoredNames(c), ""), "large"))
+		answer, err := a.client.Get("http://agent:4318/metrics")
+		require.NoError(t, err)
+		defer answer.Body.Close()
+		require.Contains(t, harness.ReadAnswer(answer).Body, "flowdedup_agent_spool_failed_files 2")
+	})
+}
+
+func TestServiceThatFillsTheSpoolBlocksNoOtherServiceOfARequest(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		limitService(t, c, "batch")
+		a := startSimulatedAgent(t, c, agent.Config{SpoolDirectory: "/spool", SpoolSize: 64 << 10})
+		for answer, _ := a.postSpan("batch", 0, 0); answer.StatusCode == http.StatusOK; time.Sleep(time.Second) {
+			answer, _ = a.postSpan("batch", 0, 0)
+		}
+		answer, _ := a.postSpans(harness.Span{Trace: harness.NewTraceID(1), Service: "batch", Name: "limited"},
+			harness.Span{Trace: harness.NewTraceID(2), Service: "shop", Name: "healthy"})
+		require.Equal(t, http.StatusOK, answer.StatusCode, answer.Body)
+		require.Equal(t, []string{"healthy"}, listStoredNames(c))
 	})
 }

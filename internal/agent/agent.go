@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"flowdedup/internal/agent/fairshare"
 	"flowdedup/internal/agent/spool"
@@ -75,8 +74,6 @@ type agent struct {
 	spool *spool.Spool
 	// retryMemory bounds the requests that wait for a retry, so that a limited service leaves memory for the others.
 	retryMemory *fairshare.Budget
-
-	rejectionWarnings rate.Sometimes
 }
 
 // Run serves until ctx ends, and then answers the requests in progress.
@@ -85,7 +82,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.SpoolDirectory != "" {
 		a.spool, err = spool.Open(spool.Config{
 			Host: config.Host, Directory: config.SpoolDirectory, MaxSize: config.SpoolSize,
-			GetReplayDelay: a.pool.GetReplayDelay, Logger: a.config.Logger, Metrics: a.config.Metrics,
+			GetReplayStep: a.pool.GetReplayStep, Logger: a.config.Logger, Metrics: a.config.Metrics,
 		})
 		if err != nil {
 			return err
@@ -117,7 +114,6 @@ func newAgent(config Config) *agent {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Metrics = cmp.Or(config.Metrics, prometheus.NewRegistry())
 	a := &agent{config: config, retryMemory: fairshare.New(config.RequestMemory/retryMemoryDivisor, 1)}
-	a.rejectionWarnings.Interval = time.Minute
 	var masker *mask.Masker
 	if !config.IsMaskingDisabled {
 		onMask := mask.NewCounter(metric.NewFactory(config.Metrics, "flowdedup_agent_"))

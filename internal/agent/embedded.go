@@ -6,7 +6,6 @@ import (
 
 	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
-	"flowdedup/internal/otlp/summary"
 )
 
 // Embedded is an agent without listeners and without a spool, of which one process can run many.
@@ -30,12 +29,8 @@ func (e Embedded) Export(ctx context.Context, data []byte) (ingest.Acknowledgeme
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.Timeout = time.Until(deadline)
 	}
-	batch := batches.Get().(*summary.Batch)
-	result, err := e.agent.EncodeRequest(data, batch)
-	if err != nil {
+	if err := e.agent.setContent(&request, data); err != nil {
 		return ingest.Acknowledgement{}, err
 	}
-	request.SetContent(data, result, batch)
-	batches.Put(batch)
 	return e.agent.ForwardRequest(ctx, request)
 }

@@ -13,6 +13,7 @@ import (
 	"flowdedup/internal/agent/spool"
 	"flowdedup/internal/agent/upstream"
 	"flowdedup/internal/ingest"
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/otlp/summary"
 )
@@ -23,6 +24,8 @@ const (
 	// spoolDelay is the time that the cluster gets before a request is spooled. It covers a failover, and the queue of
 	// a default SDK covers it at 1,000 spans/s.
 	spoolDelay = 1500 * time.Millisecond
+	// maxRefusalLatency is less than an attempt's arrival delay with the shortest window.
+	maxRefusalLatency = 400 * time.Millisecond
 
 	// The requests that wait for a retry get a half of the memory budget. The receiver charges each with a buffer of up
 	// to twice its size, a copy, and less than requestOverhead.
@@ -37,13 +40,26 @@ var batches = sync.Pool{New: func() any { return new(summary.Batch) }}
 // ForwardRequest implements ingest.Forwarder.
 func (a *agent) ForwardRequest(ctx context.Context, request ingest.ForwardedRequest) (ingest.Acknowledgement, error) {
 	result := upstream.Result{Outcome: upstream.Refused}
-	if a.spool == nil || !a.spool.IsBlocked(request.Service) {
+	if a.spool == nil || !a.isBlocked(request) {
 		result = a.deliverRequest(ctx, request)
 	}
-	if a.spool == nil || result.Outcome == upstream.Acknowledged || result.Outcome == upstream.Rejected {
+	// The agent has a node's limits, so a request is too large only for a proxy, and the spool divides it.
+	isRejected := result.Outcome == upstream.Rejected && status.Code(result.Err) != codes.ResourceExhausted
+	if a.spool == nil || result.Outcome == upstream.Acknowledged || isRejected {
 		return result.Acknowledgement, result.Err
 	}
 	return a.spoolRequest(request, result)
+}
+
+// isBlocked reports whether the cluster is known to accept none of the services of request.
+func (a *agent) isBlocked(request ingest.ForwardedRequest) bool {
+	isBlocked := a.spool.IsBlocked(request.Service)
+	if isBlocked && request.ServiceCount > 1 {
+		otlp.VisitResources(request.Data, func(service, _ []byte) {
+			isBlocked = isBlocked && a.spool.IsBlocked(string(service))
+		})
+	}
+	return isBlocked
 }
 
 func (a *agent) deliverRequest(ctx context.Context, request ingest.ForwardedRequest) upstream.Result {
@@ -90,7 +106,7 @@ func (a *agent) encodeFrame(request []byte) *frame.Frame {
 func (a *agent) spoolRequest(request ingest.ForwardedRequest, result upstream.Result) (ingest.Acknowledgement, error) {
 	err := errors.New("the client has stopped waiting")
 	if !request.IsAbandoned() {
-		err = a.spool.AddRequest(request.Data)
+		err = a.spool.AddRequest(request.Data, time.Since(request.StartedAt))
 	}
 	if err == nil {
 		return ingest.Acknowledgement{IsSpooled: true, AttemptCount: result.AttemptCount + 1}, nil
@@ -108,23 +124,37 @@ func (a *agent) spoolRequest(request ingest.ForwardedRequest, result upstream.Re
 	return ingest.Acknowledgement{AttemptCount: result.AttemptCount}, status.Error(code, message)
 }
 
-// replayRequest makes one round of attempts, so that a refused service keeps no replay of another waiting.
-func (a *agent) replayRequest(ctx context.Context, request []byte) spool.ReplayOutcome {
-	invalidSpanCount, err := ingest.CountInvalidSpans(request)
-	if err != nil {
-		return spool.Failed
+// replayRequest implements spool.Deliverer. It makes one round of attempts, so that a refused service keeps no replay
+// of another waiting.
+func (a *agent) replayRequest(ctx context.Context, data []byte, replayHeader string) (spool.ReplayOutcome, error) {
+	var request ingest.ForwardedRequest
+	if err := a.setContent(&request, data); err != nil {
+		return spool.Failed, err
 	}
+	start := time.Now()
 	result := a.pool.Deliver(ctx, upstream.Request{
-		Payload: upstream.Payload{Data: request}, InvalidSpanCount: invalidSpanCount,
+		Payload:          upstream.Payload{Data: request.Data, Frame: request.Frame, ReplayHeader: replayHeader},
+		InvalidSpanCount: request.InvalidSpanCount,
 	})
+	// The path to the node may have failed only this request, or have been too slow for its arrival deadline.
+	isCauseUnknown := result.Outcome == upstream.Unconfirmed ||
+		result.Outcome == upstream.Refused && (result.RetryDelay == 0 || time.Since(start) > maxRefusalLatency)
 	switch {
-	case result.Outcome == upstream.Acknowledged && result.RejectedSpans <= invalidSpanCount:
-		return spool.Delivered
-	case result.Outcome == upstream.Rejected:
-		a.rejectionWarnings.Do(func() {
-			a.config.Logger.Error("the cluster rejects a spooled request, which stays in the spool", "error", result.Err)
-		})
-		return spool.Failed
+	case result.Outcome == upstream.Acknowledged && result.RejectedSpans <= request.InvalidSpanCount:
+		return spool.Delivered, nil
+	case result.Outcome == upstream.Rejected, isCauseUnknown && a.pool.DeliverEmptyRequest(ctx):
+		return spool.Failed, result.Err
 	}
-	return spool.Deferred
+	return spool.Deferred, result.Err
+}
+
+// setContent scans, masks and encodes data, an uncompressed request.
+func (a *agent) setContent(request *ingest.ForwardedRequest, data []byte) error {
+	batch := batches.Get().(*summary.Batch)
+	defer batches.Put(batch)
+	result, err := a.EncodeRequest(data, batch)
+	if err == nil {
+		request.SetContent(data, result, batch)
+	}
+	return err
 }

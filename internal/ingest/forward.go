@@ -10,7 +10,6 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/otlp/summary"
-	"flowdedup/internal/platform/model"
 )
 
 // Forwarder takes the requests of an agent, in place of an Appender.
@@ -51,13 +50,6 @@ func (r *ForwardedRequest) SetContent(request []byte, result frame.Result, batch
 	if len(batch.Services) > 0 {
 		r.Service = batch.Services[0].Name
 	}
-}
-
-// CountInvalidSpans returns the InvalidSpanCount of a request with the Data of a ForwardedRequest, or a part of it.
-func CountInvalidSpans(request []byte) (int, error) {
-	var scanner otlp.Scanner
-	result, err := scanner.Scan(request, model.EpochRules{Current: new(model.IdentityRules)}, new(summary.Batch))
-	return result.RejectedSpans, err
 }
 
 // encodeForForwarding takes a request that equals the payload.

@@ -11,6 +11,7 @@ import (
 
 	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/otlp/frame"
+	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/summary"
 )
 
@@ -32,4 +33,14 @@ func TestTimeoutOfAnAgentHasItsAttemptCount(t *testing.T) {
 		response.RequireStatus(t, codes.DeadlineExceeded, http.StatusGatewayTimeout, "timeout")
 		require.Equal(t, "3", response.Header.Get(agentapi.AttemptsHeader))
 	})
+}
+
+func TestReplayIsPostponedInsteadOfWaitingAndMarksNothingWithoutAnOutage(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, otlptest.GRPC, Config{RecordRefusal: func() { t.Error("a refusal was recorded") }}, nil)
+	f.client.Headers = map[string]string{agentapi.ReplayHeader: agentapi.ReplayTorn}
+	f.sendAndSave(t, "identity", encodeRequest(0))
+	f.isBusy.Store(true)
+	f.client.Send(t, "identity", encodeRequest(0)).RequireStatus(t, codes.Unavailable, 0, agentapi.PostponementMessage)
+	require.Zero(t, f.counters.requests[refused].Load())
 }

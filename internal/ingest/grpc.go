@@ -71,6 +71,11 @@ func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, erro
 	if err := r.admitExport(&call.export, &r.client, header); err != nil {
 		return nil, r.recordFailure(err)
 	}
+	if header.Replay != "" {
+		if err := call.admitReplay(header.Replay); err != nil {
+			return nil, r.recordFailure(err)
+		}
+	}
 	call.frame = frameCall{getQuota: r.getQuota, isEncoded: isFrame}
 	return call, nil
 }

@@ -41,6 +41,8 @@ const (
 	abandoned
 	// staleFrame means that the agent must repeat a frame with all definitions.
 	staleFrame
+	// postponed means that an agent must repeat a request from its spool later.
+	postponed
 	outcomeCount
 )
 
@@ -65,6 +67,7 @@ var outcomeTable = [outcomeCount]struct {
 	incomplete: {"incomplete", codes.Unavailable, http.StatusServiceUnavailable},
 	abandoned:  {"abandoned", codes.Unavailable, http.StatusServiceUnavailable},
 	staleFrame: {"stale_frame", codes.FailedPrecondition, http.StatusConflict},
+	postponed:  {"postponed", codes.Unavailable, http.StatusServiceUnavailable},
 }
 
 var errAbandoned = &requestError{abandoned, errors.New(

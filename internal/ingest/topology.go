@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -66,6 +67,21 @@ func (c *topologyCall) buildResponse() (grpcserver.Response, error) {
 	topology := c.receiver.config.Directory.GetTopology(request)
 	topology.IsOverloaded = c.receiver.IsOverloaded()
 	return grpcserver.Response{Message: codec.Encode(topology)}, nil
+}
+
+// admitReplay follows admitExport for a request with the agentapi.ReplayHeader value. Such a request never waits for
+// admission, so it takes only the capacity that the others leave.
+func (e *export) admitReplay(value string) error {
+	// Outside of a replay, no client can mark the records.
+	config := &e.receiver.config
+	if value == agentapi.ReplayTorn && config.Directory != nil && config.Directory.IsReplayActive() {
+		config.RecordRefusal()
+	}
+	if e.isWaiting {
+		e.releaseMemory()
+		return &requestError{postponed, errors.New(agentapi.PostponementMessage)}
+	}
+	return nil
 }
 
 // addAgentHeaders adds nothing unless the client is an agent, which sends frames or an arrival deadline.

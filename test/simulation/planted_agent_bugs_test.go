@@ -24,7 +24,8 @@ func listAgentBugs() []plantedBug {
 		},
 		{
 			name: "deleting a spooled request that the cluster has refused", faults: "agents",
-			change:          plantValue("internal/agent/spool/replay.go", "outcome == Delivered", "true"),
+			change: plantStatement("internal/agent/spool/replay.go",
+				"return replayResult{outcome: Deferred}", "s.removeDeliveredFile(*taken)"),
 			expectedFailure: "violations of (P1|P2|counts)",
 		},
 	}

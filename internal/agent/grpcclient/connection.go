@@ -52,8 +52,8 @@ type Config struct {
 type Request struct {
 	// Method is "/package.Service/Method".
 	Method string
-	// Header is sent unless its name is empty.
-	Header hpack.HeaderField
+	// Each of Headers is sent unless its value is empty.
+	Headers [2]hpack.HeaderField
 	// Encoding, unless empty, is the compression that Message has.
 	Encoding string
 	// Message is the concatenation of these parts.

@@ -77,7 +77,7 @@ func TestConcurrentCallsOfAnySizeGetTheirResponses(t *testing.T) {
 			message, name := make([]byte, 1<<(index%21)-1), strings.Repeat("n", index)
 			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(message)
 			response, err := c.Invoke(t.Context(), Request{
-				Method: testMethod, Header: hpack.HeaderField{Name: "name", Value: name},
+				Method: testMethod, Headers: [2]hpack.HeaderField{{Name: "name", Value: name}},
 				Message: [2][]byte{message[:len(message)/3], message[len(message)/3:]},
 			})
 			assert.True(t, bytes.Equal(message[len(message)/2:], response.Message), "error: %v", err)

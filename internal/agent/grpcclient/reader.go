@@ -24,10 +24,12 @@ const (
 	maxQueuedSize = 1 << 20
 )
 
-// httpStatusCodes is the constant table of gRPC's "HTTP to gRPC Status Code Mapping".
+// httpStatusCodes is the constant table of gRPC's "HTTP to gRPC Status Code Mapping", and 413, by which a proxy
+// limits the size of a request.
 var httpStatusCodes = map[string]codes.Code{
 	"400": codes.Internal, "401": codes.Unauthenticated, "403": codes.PermissionDenied, "404": codes.Unimplemented,
 	"429": codes.Unavailable, "502": codes.Unavailable, "503": codes.Unavailable, "504": codes.Unavailable,
+	"413": codes.ResourceExhausted,
 }
 
 func (c *Connection) readFrames() {

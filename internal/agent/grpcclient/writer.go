@@ -154,8 +154,10 @@ func (c *Connection) queueHeaders(sender *call) {
 		timeout := strconv.FormatInt(min(max(time.Until(sender.deadline).Milliseconds(), 0)+1, maxTimeoutValue), 10) + "m"
 		fields = append(fields, hpack.HeaderField{Name: "grpc-timeout", Value: timeout, Sensitive: true})
 	}
-	if header := sender.request.Header; header.Name != "" {
-		fields = append(fields, hpack.HeaderField{Name: header.Name, Value: header.Value, Sensitive: true})
+	for _, header := range sender.request.Headers {
+		if header.Value != "" {
+			fields = append(fields, hpack.HeaderField{Name: header.Name, Value: header.Value, Sensitive: true})
+		}
 	}
 	o := &c.output
 	for _, field := range append(fields, c.config.Headers...) {

@@ -38,9 +38,9 @@ func ListBacklogs(disk vfs.FS, directory string) ([]*Backlog, error) {
 		backlog.RequestCount++
 		backlog.Size, backlog.entries = backlog.Size+listed.size, append(backlog.entries, listed)
 		if backlog.OldestTime.IsZero() {
-			service, receivedAt, err := readHeader(disk, disk.PathJoin(directory, listed.getFileName()))
-			if err == nil && hashName(service) == listed.serviceHash {
-				backlog.Service, backlog.OldestTime = service, receivedAt.UTC()
+			decoded, err := readHeader(disk, disk.PathJoin(directory, listed.getFileName()))
+			if err == nil && hashName(decoded.service) == listed.serviceHash {
+				backlog.Service, backlog.OldestTime = decoded.service, decoded.receivedAt.UTC()
 			}
 		}
 	}

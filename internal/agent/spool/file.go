@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -29,6 +30,8 @@ const (
 	maxServiceNameSize = 256
 	// fileNameFormat has the request's sequence number and the hash of the service's name.
 	fileNameFormat = "%016x-%016x.request"
+	// remainderSuffix precedes host.TemporarySuffix in the name of a file that is being rewritten.
+	remainderSuffix = ".remainder"
 	// blockSize is the unit in which a file counts against the limit, so that the limit also bounds their number.
 	blockSize = 4 << 10
 )
@@ -44,8 +47,22 @@ type entry struct {
 	sequence, serviceHash uint64
 	// size is a multiple of blockSize.
 	size int64
-	// hasFailed is true if the latest replay's outcome was Failed.
-	hasFailed bool
+	// receivedAt is zero until the file's header is known. requestSize is the size after decompression.
+	receivedAt  time.Time
+	requestSize int
+	// queue selects the queue that has the entry, or from which it was taken.
+	queue queueKey
+	// pass is the next pass of a schedule.
+	pass int
+	// isDelivered is nil unless the file still has delivered spans, because it could not be rewritten.
+	isDelivered []bool
+}
+
+// header is the start of a file.
+type header struct {
+	service     string
+	receivedAt  time.Time
+	requestSize int
 }
 
 func (e entry) getFileName() string { return fmt.Sprintf(fileNameFormat, e.sequence, e.serviceHash) }
@@ -79,40 +96,51 @@ func encodeFile(service string, receivedAt time.Time, request []byte) []byte {
 func computeChecksum(file []byte) uint32 { return crc32.Checksum(file[timeOffset:], castagnoliTable) }
 
 // decodeHeader needs only the start of a file, and does not verify the checksum.
-func decodeHeader(data []byte) (service string, receivedAt time.Time, payload []byte, err error) {
+func decodeHeader(data []byte) (decoded header, payload []byte, err error) {
 	if len(data) < headerSize || string(data[:len(fileMagic)]) != fileMagic {
-		return "", time.Time{}, nil, errDamaged
+		return header{}, nil, errDamaged
 	}
 	end := headerSize + int(binary.LittleEndian.Uint16(data[nameSizeOffset:]))
 	if end > len(data) {
-		return "", time.Time{}, nil, errDamaged
+		return header{}, nil, errDamaged
 	}
-	receivedAt = time.UnixMilli(int64(binary.LittleEndian.Uint64(data[timeOffset:])))
-	return string(data[headerSize:end]), receivedAt, data[end:], nil
+	decoded.service = string(data[headerSize:end])
+	decoded.receivedAt = time.UnixMilli(int64(binary.LittleEndian.Uint64(data[timeOffset:])))
+	decoded.requestSize, _ = s2.DecodedLen(data[end:]) // The checksum shows any damage.
+	return decoded, data[end:], nil
 }
 
-// verifyFile returns the compressed request of a whole file, and its size after decompression.
-func verifyFile(data []byte) (payload []byte, requestSize int, err error) {
-	_, _, payload, err = decodeHeader(data)
+// readFile returns the header and the uncompressed request of the file at path, which has up to size bytes.
+func readFile(disk vfs.FS, path string, size int64) (decoded header, request []byte, err error) {
+	data, err := readPrefix(disk, path, size)
+	if err != nil {
+		return header{}, nil, err
+	}
+	decoded, payload, err := decodeHeader(data)
 	if err != nil || binary.LittleEndian.Uint32(data[checksumOffset:]) != computeChecksum(data) {
-		return nil, 0, errDamaged
+		return header{}, nil, errDamaged
 	}
-	requestSize, err = s2.DecodedLen(payload)
-	return payload, requestSize, err
+	request, err = s2.Decode(nil, payload)
+	return decoded, request, err
 }
 
-func readHeader(disk vfs.FS, path string) (service string, receivedAt time.Time, err error) {
+func readHeader(disk vfs.FS, path string) (decoded header, err error) {
+	data, err := readPrefix(disk, path, headerSize+maxServiceNameSize+binary.MaxVarintLen32)
+	if err == nil {
+		decoded, _, err = decodeHeader(data)
+	}
+	return decoded, err
+}
+
+func readPrefix(disk vfs.FS, path string, maxSize int64) ([]byte, error) {
 	file, err := disk.Open(path)
 	if err != nil {
-		return "", time.Time{}, err
+		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, headerSize+maxServiceNameSize))
-	if err != nil {
-		return "", time.Time{}, err
-	}
-	service, receivedAt, _, err = decodeHeader(data)
-	return service, receivedAt, err
+	data := bytes.NewBuffer(make([]byte, 0, maxSize+bytes.MinRead))
+	_, err = data.ReadFrom(io.LimitReader(file, maxSize))
+	return data.Bytes(), err
 }
 
 func parseFileName(name string) (parsed entry, isValid bool) {

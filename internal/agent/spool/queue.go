@@ -11,13 +11,16 @@ import (
 // retryDelay is the mean pause of a service after a failed replay.
 const retryDelay = time.Second
 
-// queueKey separates a service's failed files from its others, which would otherwise wait for a pause after each.
+// queueKey separates those files of a service that would delay its others.
 type queueKey struct {
 	serviceHash uint64
-	hasFailed   bool
+	// hasFailed is true if the latest replay's outcome was Failed.
+	hasFailed bool
+	// isLarge is true for a file of more than maxPieceSize.
+	isLarge bool
+	// isScheduled is true for a file from an outage, which the nodes accept only if they have spare capacity.
+	isScheduled bool
 }
-
-func (e entry) getQueueKey() queueKey { return queueKey{e.serviceHash, e.hasFailed} }
 
 // queue has the files of one queueKey. Its fields require Spool.mutex.
 type queue struct {
@@ -26,7 +29,7 @@ type queue struct {
 	activeCount int
 	// maxActiveCount is 1 after a failed replay, and grows by 1 with each successful one.
 	maxActiveCount int
-	// isBlocked is true if the latest replay was refused or unconfirmed.
+	// isBlocked is true if the latest replay was Deferred.
 	isBlocked bool
 	isPaused  bool
 	// isListed is true while the queue is in Spool.readyQueues.
@@ -37,12 +40,13 @@ func (q *queue) isReady() bool {
 	return len(q.entries) > 0 && !q.isPaused && q.activeCount < q.maxActiveCount
 }
 
-// IsBlocked reports whether the latest replay of one of service's files was refused or unconfirmed.
+// IsBlocked reports whether the cluster has deferred the latest replay of service that has the priority of new spans.
 func (s *Spool) IsBlocked(service string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	q := s.queues[queueKey{serviceHash: hashName(service)}]
-	return q != nil && q.isBlocked
+	small := s.queues[queueKey{serviceHash: hashName(service)}]
+	large := s.queues[queueKey{serviceHash: hashName(service), isLarge: true}]
+	return small != nil && small.isBlocked || large != nil && large.isBlocked
 }
 
 func (s *Spool) addEntry(added entry) {
@@ -54,10 +58,11 @@ func (s *Spool) addEntry(added entry) {
 
 // enqueueEntry returns the queue to which it has appended added. It requires mutex.
 func (s *Spool) enqueueEntry(added entry) *queue {
-	q := s.queues[added.getQueueKey()]
+	added.queue.serviceHash, added.queue.isLarge = added.serviceHash, added.size > maxPieceSize
+	q := s.queues[added.queue]
 	if q == nil {
 		q = &queue{maxActiveCount: 1}
-		s.queues[added.getQueueKey()] = q
+		s.queues[added.queue] = q
 	}
 	q.entries = append(q.entries, added)
 	return q
@@ -98,30 +103,46 @@ func (s *Spool) tryTakeEntry() (taken entry, isFound bool) {
 	return entry{}, false
 }
 
-// finishEntry forgets a file that is Delivered. It appends any other to the queue for its outcome, and pauses that.
-func (s *Spool) finishEntry(taken entry, outcome ReplayOutcome) {
+// finishEntry ends the replay of taken. It forgets a file that is removed. It queues any other again, and pauses that
+// queue after a failure.
+func (s *Spool) finishEntry(taken entry, result replayResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := taken.getQueueKey()
+	key := taken.queue
 	q := s.queues[key]
-	q.isBlocked = outcome == Deferred
-	if outcome == Delivered {
+	q.isBlocked = result.outcome == Deferred
+	s.setFailure(&taken, result.outcome == Failed)
+	if result.outcome == Delivered {
+		q.maxActiveCount = min(q.maxActiveCount+1, maxServiceReplayCount)
+	}
+	switch {
+	case result.isRemoved:
 		s.entryCount.Add(-1)
 		s.space.Add(taken.getServiceKey(), -taken.size)
-		q.maxActiveCount = min(q.maxActiveCount+1, maxServiceReplayCount)
-	} else {
-		taken.hasFailed = outcome == Failed
-		s.pauseQueue(s.enqueueEntry(taken))
+	case result.outcome == Delivered:
+		s.listIfReady(s.enqueueEntry(taken))
+	default:
+		s.pauseQueue(s.enqueueEntry(taken), result.pause)
 	}
 	s.endReplay(key)
 }
 
-// postponeEntry replaces finishEntry for a file that is due after delay. Only a working cluster gives such an answer.
-func (s *Spool) postponeEntry(taken entry, delay time.Duration) {
+func (s *Spool) setFailure(changed *entry, hasFailed bool) {
+	if changed.queue.hasFailed {
+		s.failedCount.Add(-1)
+	}
+	if changed.queue.hasFailed = hasFailed; hasFailed {
+		s.failedCount.Add(1)
+	}
+}
+
+// scheduleEntry replaces finishEntry for a file that is due after delay. Only a working cluster gives such an answer.
+func (s *Spool) scheduleEntry(taken entry, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queues[taken.getQueueKey()].isBlocked = false
-	s.endReplay(taken.getQueueKey())
+	s.queues[taken.queue].isBlocked = false
+	s.endReplay(taken.queue)
+	taken.queue.isScheduled = true
 	time.AfterFunc(delay, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -139,14 +160,14 @@ func (s *Spool) endReplay(key queueKey) {
 	s.listIfReady(q)
 }
 
-// pauseQueue requires mutex.
-func (s *Spool) pauseQueue(q *queue) {
+// pauseQueue pauses q for about retryDelay plus extraDelay. It requires mutex.
+func (s *Spool) pauseQueue(q *queue, extraDelay time.Duration) {
 	q.maxActiveCount = 1
 	if q.isPaused {
 		return
 	}
 	q.isPaused = true
-	time.AfterFunc(retryDelay/2+rand.N(retryDelay), func() {
+	time.AfterFunc(retryDelay/2+rand.N(retryDelay)+extraDelay, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		q.isPaused = false

@@ -2,13 +2,14 @@
 //
 // Each file has one service's part of one request, so that a limit refuses it whole and delays no other service. A
 // file appears by a rename after its sync. The files of a request share a sequence number, and the last rename commits
-// them. They then disappear only after their acknowledgement or by DropService. So the directory is the whole state.
+// them. A span then disappears only after its acknowledgement or by DropService. So the directory is the whole state.
 package spool
 
 import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"flowdedup/internal/agent/fairshare"
+	"flowdedup/internal/ingest/agentapi"
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
@@ -32,7 +34,7 @@ const (
 	serviceShareFactor = 8
 )
 
-// ErrNotRemoved is in an error of AddRequest after which a part of the request may still be delivered.
+// ErrNotRemoved is in an error of AddRequest after which the request may still be delivered.
 var ErrNotRemoved = errors.New("its files could not be removed")
 
 // Config configures a Spool.
@@ -41,10 +43,10 @@ type Config struct {
 	Directory string
 	// MaxSize bounds the bytes of all files.
 	MaxSize int64
-	// GetReplayDelay, unless nil, returns the time until a file of the given age is due.
-	GetReplayDelay func(age time.Duration) time.Duration
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+	// GetReplayStep, unless nil, is upstream.Pool.GetReplayStep.
+	GetReplayStep func(age time.Duration, pass int) (agentapi.ReplayStep, error)
+	Logger        *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Spool is an open spool directory. It is safe for concurrent use.
@@ -53,10 +55,11 @@ type Spool struct {
 	lock         io.Closer
 	space        *fairshare.Budget
 	lastSequence atomic.Uint64
-	entryCount   atomic.Int64
+	// failedCount counts the entries whose queueKey has hasFailed.
+	entryCount, failedCount atomic.Int64
 
 	added, replayed, refused, unreadable prometheus.Counter
-	readWarnings                         rate.Sometimes
+	readWarnings, failureWarnings        rate.Sometimes
 
 	mutex sync.Mutex
 	// queues has no empty element.
@@ -85,8 +88,9 @@ func Open(config Config) (*Spool, error) {
 	}
 	s := &Spool{
 		config: config, lock: lock, space: fairshare.New(config.MaxSize, serviceShareFactor),
-		queues: map[queueKey]*queue{}, hasReady: notify.NewSignal(), readWarnings: rate.Sometimes{Interval: time.Minute},
+		queues: map[queueKey]*queue{}, hasReady: notify.NewSignal(),
 	}
+	s.readWarnings.Interval, s.failureWarnings.Interval = time.Minute, time.Minute
 	if err := s.loadEntries(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -123,6 +127,8 @@ func (s *Spool) removeUncommittedRequests() error {
 		if listed, isValid := parseFileName(finalName); isValid {
 			entries = append(entries, listed)
 			isUncommitted[listed.sequence] = isUncommitted[listed.sequence] || isTemporary
+		} else if isTemporary && strings.HasSuffix(finalName, remainderSuffix) {
+			_ = s.config.Host.Disk.Remove(s.config.Host.Disk.PathJoin(s.config.Directory, name)) // Its original is intact.
 		}
 	}
 	entries = slices.DeleteFunc(entries, func(listed entry) bool { return !isUncommitted[listed.sequence] })
@@ -139,14 +145,16 @@ func (s *Spool) registerMetrics() {
 	s.refused = factory.NewCounter("refused_total", "Requests that found the spool full or its disk failing.")
 	s.unreadable = factory.NewCounter("read_errors_total", "Replays that found a file damaged or unreadable.")
 	factory.AddGauge("files", "Files that wait for the cluster.", metric.AdaptInteger(s.entryCount.Load))
-	factory.AddGauge("bytes", "Size of those files.", metric.AdaptInteger(s.space.GetUsedBytes))
+	factory.AddGauge("failed_files", "Those of them that are unreadable, or have a span that fails while others succeed.",
+		metric.AdaptInteger(s.failedCount.Load))
+	factory.AddGauge("bytes", "Size of all waiting files.", metric.AdaptInteger(s.space.GetUsedBytes))
 	factory.NewGauge("limit_bytes", "Limit on that size.").Set(float64(s.config.MaxSize))
 }
 
-// AddRequest syncs request, an uncompressed one that has passed a scan. After an error other than ErrNotRemoved, no
-// part of it is ever delivered.
-func (s *Spool) AddRequest(request []byte) error {
-	parts := s.divideRequest(request)
+// AddRequest syncs request, an uncompressed one that has passed a scan and was received age ago. After ErrNotRemoved,
+// all of it or nothing is delivered, and after any other error nothing.
+func (s *Spool) AddRequest(request []byte, age time.Duration) error {
+	parts := s.divideRequest(request, s.config.Host.Clock.GetWallTime().Add(-age))
 	err := s.acquireSpace(parts)
 	if err == nil {
 		err = s.writeParts(parts)
@@ -163,7 +171,7 @@ func (s *Spool) AddRequest(request []byte) error {
 }
 
 // divideRequest returns an encoded file for each service of request.
-func (s *Spool) divideRequest(request []byte) (parts []part) {
+func (s *Spool) divideRequest(request []byte, receivedAt time.Time) (parts []part) {
 	indexes := map[uint64]int{}
 	otlp.VisitResources(request, func(serviceName, field []byte) {
 		serviceHash := hashName(string(serviceName))
@@ -174,11 +182,12 @@ func (s *Spool) divideRequest(request []byte) (parts []part) {
 		indexes[serviceHash] = len(parts)
 		parts = append(parts, part{service: string(serviceName), data: slices.Clip(field)})
 	})
-	sequence, receivedAt := s.lastSequence.Add(1), s.config.Host.Clock.GetWallTime()
+	sequence := s.lastSequence.Add(1)
 	for index := range parts {
 		p := &parts[index]
-		p.data = encodeFile(p.service, receivedAt, p.data)
-		p.entry = entry{sequence: sequence, serviceHash: hashName(p.service), size: roundToBlocks(int64(len(p.data)))}
+		p.entry = entry{sequence: sequence, serviceHash: hashName(p.service), receivedAt: receivedAt}
+		p.requestSize, p.data = len(p.data), encodeFile(p.service, receivedAt, p.data)
+		p.size = roundToBlocks(int64(len(p.data)))
 	}
 	return parts
 }
@@ -226,11 +235,24 @@ func (s *Spool) writeParts(parts []part) error {
 	for index, p := range parts {
 		entries[index] = p.entry
 	}
-	if renameCount > 0 && s.removeFinalFiles(entries) != nil {
+	if renameCount > 0 && (s.undoCommit(entries) != nil || s.removeFinalFiles(entries) != nil) {
 		return fmt.Errorf("the agent cannot write to its spool: %w, and %w", err, ErrNotRemoved)
 	}
 	_ = s.removeTemporaryFiles(entries) // Open removes those that remain.
 	return fmt.Errorf("the agent cannot write to its spool: %w", err)
+}
+
+// undoCommit gives the first of several files its temporary name again, so that a failed removal leaves no committed
+// part of their request.
+func (s *Spool) undoCommit(entries []entry) error {
+	if len(entries) == 1 {
+		return nil
+	}
+	disk, path := s.config.Host.Disk, s.getPath(entries[0])
+	if err := disk.Rename(path, path+host.TemporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return host.SyncDirectory(disk, s.config.Directory)
 }
 
 // removeFinalFiles syncs the directory, so that removeTemporaryFiles cannot commit the rest of a request.

@@ -67,26 +67,28 @@ func buildRequest(names ...string) []byte {
 	return encoded
 }
 
+func (f *fixture) addSpans(names ...string) error { return f.AddRequest(buildRequest(names...), 0) }
+
 // replayFor returns the spans that were delivered in duration. The cluster defers the spans with blockedPrefix.
 func (f *fixture) replayFor(duration time.Duration, blockedPrefix string) (delivered []string) {
 	var mutex sync.Mutex
 	ctx, cancel := context.WithTimeout(f.t.Context(), duration)
 	defer cancel()
-	f.Replay(ctx, func(ctx context.Context, request []byte) ReplayOutcome {
+	f.Replay(ctx, func(ctx context.Context, request []byte, _ string) (ReplayOutcome, error) {
 		var decoded tracepb.TracesData
 		if proto.Unmarshal(request, &decoded) != nil || host.Sleep(ctx, 50*time.Millisecond) != nil {
-			return Deferred
+			return Deferred, nil
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, resource := range decoded.GetResourceSpans() {
 			name := resource.GetScopeSpans()[0].GetSpans()[0].GetName()
 			if blockedPrefix != "" && strings.HasPrefix(name, blockedPrefix) {
-				return Deferred
+				return Deferred, nil
 			}
 			delivered = append(delivered, name)
 		}
-		return Delivered
+		return Delivered, nil
 	})
 	return delivered
 }
@@ -95,7 +97,7 @@ func (f *fixture) replayFor(duration time.Duration, blockedPrefix string) (deliv
 func (f *fixture) fillSpool(service string) (added []string, err error) {
 	for err == nil {
 		name := fmt.Sprint(service, "/", len(added))
-		err = f.AddRequest(buildRequest(name))
+		err = f.addSpans(name)
 		if err == nil {
 			added = append(added, name)
 		}
@@ -118,7 +120,7 @@ func TestPowerLossKeepsEveryAddedRequest(t *testing.T) {
 				})
 				for number := 0; time.Now().Before(crashTime); number++ {
 					names := []string{fmt.Sprint("a/", run, ".", number), fmt.Sprint("b/", run, ".", number)}
-					if f.AddRequest(buildRequest(names...)) == nil && time.Now().Before(crashTime) {
+					if f.addSpans(names...) == nil && time.Now().Before(crashTime) {
 						expected = append(expected, names...)
 					}
 				}
@@ -140,7 +142,7 @@ func TestFullDiskRefusesWholeRequestsAndLosesNone(t *testing.T) {
 		var expected []string
 		for number := range 50 {
 			names := []string{fmt.Sprint("a/", number), fmt.Sprint("b/", number), fmt.Sprint("c/", number)}
-			if err := f.AddRequest(buildRequest(names...)); err == nil {
+			if err := f.addSpans(names...); err == nil {
 				expected = append(expected, names...)
 			} else {
 				require.ErrorIs(t, err, syscall.ENOSPC)
@@ -154,7 +156,7 @@ func TestFullDiskRefusesWholeRequestsAndLosesNone(t *testing.T) {
 		f.openSpool()
 		require.ElementsMatch(t, expected, f.replayFor(time.Minute, ""))
 		f.machine.SetDiskCapacity(2000)
-		require.NoError(t, f.AddRequest(buildRequest("a/last")))
+		require.NoError(t, f.addSpans("a/last"))
 	})
 }
 
@@ -163,10 +165,10 @@ func TestFullSpoolRefusesItsLargestServiceWhichDelaysNoOther(t *testing.T) {
 		flood, err := f.fillSpool("flood")
 		require.ErrorContains(t, err, `full for service "flood"`)
 		require.Greater(t, len(flood)*blockSize, testMaxSize*8/10)
-		require.Error(t, f.AddRequest(buildRequest("shop/refused", "flood/refused")))
+		require.Error(t, f.addSpans("shop/refused", "flood/refused"))
 		shop, _ := f.fillSpool("shop")
 		require.Greater(t, len(shop), 20)
-		require.NoError(t, f.AddRequest(buildRequest("rare/0")))
+		require.NoError(t, f.addSpans("rare/0"))
 		require.LessOrEqual(t, f.space.GetUsedBytes(), int64(testMaxSize))
 
 		require.ElementsMatch(t, append(shop, "rare/0"), f.replayFor(time.Second, "flood/"))
@@ -179,7 +181,7 @@ func TestFullSpoolRefusesItsLargestServiceWhichDelaysNoOther(t *testing.T) {
 func TestDamagedFileIsKeptUntilItIsDroppedAndDelaysNoOther(t *testing.T) {
 	runWithSpool(t, 1, func(t *testing.T, f *fixture) {
 		for _, name := range []string{"a/damaged", "a/intact", "b/intact"} {
-			require.NoError(t, f.AddRequest(buildRequest(name)))
+			require.NoError(t, f.addSpans(name))
 		}
 		require.NoError(t, f.machine.FlipBit(f.machine.ListFiles()[0].Path, 40))
 		require.ElementsMatch(t, []string{"a/intact", "b/intact"}, f.replayFor(time.Minute, ""))
@@ -200,13 +202,13 @@ func TestDamagedFilesDelayNoOtherFileOfTheirService(t *testing.T) {
 	runWithSpool(t, 1, func(t *testing.T, f *fixture) {
 		const damagedCount = 30
 		for range damagedCount {
-			require.NoError(t, f.AddRequest(buildRequest("a/damaged")))
+			require.NoError(t, f.addSpans("a/damaged"))
 		}
 		for _, file := range f.machine.ListFiles() {
 			require.NoError(t, f.machine.FlipBit(file.Path, 40))
 		}
 		for _, name := range []string{"a/first", "a/second"} {
-			require.NoError(t, f.AddRequest(buildRequest(name)))
+			require.NoError(t, f.addSpans(name))
 			require.Equal(t, []string{name}, f.replayFor(retryDelay/4, ""))
 		}
 		require.Len(t, f.machine.ListFiles(), damagedCount)
@@ -218,7 +220,7 @@ func TestCrashAtAnyOperationKeepsAllOrNoneOfARequest(t *testing.T) {
 	for seed := range uint64(8) {
 		for crashIndex, isAdded := 0, false; !isAdded; crashIndex++ {
 			runWithSpool(t, seed, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.AddRequest(buildRequest("a/earlier")))
+				require.NoError(t, f.addSpans("a/earlier"))
 				operationCount := 0
 				f.config.Host.Disk = errorfs.Wrap(f.config.Host.Disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 					if operationCount == crashIndex {
@@ -227,7 +229,7 @@ func TestCrashAtAnyOperationKeepsAllOrNoneOfARequest(t *testing.T) {
 					operationCount++
 					return nil
 				}))
-				require.NoError(t, f.AddRequest(buildRequest(names...)))
+				require.NoError(t, f.addSpans(names...))
 				isAdded = operationCount <= crashIndex
 				if isAdded {
 					f.machine.Crash()

@@ -156,6 +156,7 @@ func (c *connection) export(ctx context.Context, payload Payload) Result {
 // applyAcknowledgement requires Pool.mutex. The chance to leave grows with the time since the previous response, so it
 // is the same for a busy and a quiet agent.
 func (c *connection) applyAcknowledgement(result Result) {
+	c.pool.acceptedAt = max(c.pool.acceptedAt, result.Arrival)
 	if result.Arrival > c.estimateClock() {
 		c.clockTime, c.clockReadAt = result.Arrival, time.Now()
 	}

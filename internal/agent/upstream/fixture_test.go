@@ -217,7 +217,7 @@ func (s *fakeSession) Export(ctx context.Context, payload Payload, arrivalDeadli
 	return result
 }
 
-func (s *fakeSession) Probe(ctx context.Context) (agentapi.Topology, error) {
+func (s *fakeSession) Probe(ctx context.Context, _ model.Time) (agentapi.Topology, error) {
 	if err := s.waitForAnswer(ctx, 5*time.Millisecond+s.copyNode().probeDelay); err != nil {
 		return agentapi.Topology{}, err
 	}

@@ -44,6 +44,9 @@ func (s *grpcSession) exportFrame(
 		s.frames.DiscardIDs(message)
 		result = s.sendMessage(ctx, request, frame.BuildCompleteMessage(encoded))
 	}
+	if status.Code(result.Err) == codes.ResourceExhausted { // The compressed request may be smaller.
+		return result, false
+	}
 	if result.Outcome == Rejected || status.Code(result.Err) == codes.Unimplemented {
 		s.stopFrames(result.Err)
 		return result, false

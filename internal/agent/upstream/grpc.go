@@ -106,8 +106,9 @@ func startTLS(ctx context.Context, socket net.Conn, config *tls.Config) (net.Con
 
 func (s *grpcSession) Export(ctx context.Context, payload Payload, arrivalDeadline model.Time) Result {
 	var request grpcclient.Request
+	request.Headers[1] = hpack.HeaderField{Name: agentapi.ReplayHeader, Value: payload.ReplayHeader}
 	if arrivalDeadline != 0 {
-		request.Header = hpack.HeaderField{Name: agentapi.DeadlineHeader, Value: strconv.Itoa(int(arrivalDeadline))}
+		request.Headers[0] = hpack.HeaderField{Name: agentapi.DeadlineHeader, Value: strconv.Itoa(int(arrivalDeadline))}
 	}
 	if payload.Frame != nil && s.frames.isUsable() {
 		if result, isFinal := s.exportFrame(ctx, request, payload.Frame); isFinal {
@@ -185,6 +186,8 @@ func classifyFailure(failure *status.Status) Result {
 	switch code := failure.Code(); {
 	case hasHint && strings.Contains(failure.Message(), limitMarker):
 		result.Outcome = Limited
+	case hasHint && failure.Message() == agentapi.PostponementMessage:
+		result.Outcome = Postponed
 	case hasHint, code == codes.Unimplemented, code == codes.Unauthenticated, code == codes.PermissionDenied:
 		result.Outcome = Refused
 	case code == codes.InvalidArgument, code == codes.ResourceExhausted:
@@ -193,11 +196,11 @@ func classifyFailure(failure *status.Status) Result {
 	return result
 }
 
-func (s *grpcSession) Probe(ctx context.Context) (topology agentapi.Topology, err error) {
+func (s *grpcSession) Probe(ctx context.Context, formerTime model.Time) (topology agentapi.Topology, err error) {
 	if s.lacksTopology.Load() {
 		return s.probeWithExport(ctx)
 	}
-	message := codec.Encode(agentapi.TopologyRequest{Zone: s.config.Zone})
+	message := codec.Encode(agentapi.TopologyRequest{Zone: s.config.Zone, FormerTime: formerTime})
 	response, err := s.client.Invoke(ctx, grpcclient.Request{Method: agentapi.TopologyMethod, Message: [2][]byte{message}})
 	if status.Code(err) == codes.Unimplemented {
 		s.lacksTopology.Store(true)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/platform/model"
 )
 
 const (
@@ -45,8 +46,24 @@ func (p *Pool) checkIncarnation(c *connection, reached incarnation) error {
 		p.mayBeDrillOfOtherRelease(c, reached) {
 		return incarnationError{p.incarnation, reached}
 	}
-	p.incarnation = incarnation{cmp.Or(reached.clusterID, p.incarnation.clusterID), cmp.Or(reached.id, p.incarnation.id)}
+	p.setIncarnation(incarnation{cmp.Or(reached.clusterID, p.incarnation.clusterID), cmp.Or(reached.id, p.incarnation.id)})
 	return nil
+}
+
+// setIncarnation requires mutex.
+func (p *Pool) setIncarnation(next incarnation) {
+	if next.clusterID != p.incarnation.clusterID {
+		p.formerTime, p.acceptedAt = 0, 0
+	} else if next.id != p.incarnation.id {
+		p.formerTime, p.acceptedAt = p.acceptedAt, 0
+	}
+	p.incarnation = next
+}
+
+func (p *Pool) getFormerTime() model.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.formerTime
 }
 
 // followEndpoint makes the incarnation that an endpoint has led to the agent's own, unless a node of its present one
@@ -66,7 +83,8 @@ func (p *Pool) followEndpoint(ctx context.Context, other incarnationError) bool 
 	defer p.mutex.Unlock()
 	if p.incarnation == other.own && p.findConnection() == nil && ctx.Err() == nil {
 		p.config.Logger.Warn("following the endpoint to another cluster or incarnation, because no former node answers")
-		p.incarnation, p.learned, p.chosen = other.reached, nil, nil
+		p.setIncarnation(other.reached)
+		p.learned, p.chosen = nil, nil
 		clear(p.failures)
 		p.changed.NotifyAll()
 	}
@@ -98,7 +116,7 @@ func (p *Pool) reachesIncarnation(ctx context.Context, targets []target, own inc
 				return
 			}
 			defer session.Close()
-			topology, err := session.Probe(ctx)
+			topology, err := session.Probe(ctx, 0)
 			if err == nil && topology.ClusterID == own.clusterID && !own.differsFrom(getIncarnation(topology)) {
 				isReached.Store(true)
 				cancel()

@@ -17,6 +17,7 @@ import (
 	"flowdedup/internal/otlp/frame"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
+	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 )
 
@@ -40,6 +41,7 @@ var slotNames = [slotCount]string{"primary", "standby"}
 
 var outcomeNames = [...]string{
 	Acknowledged: "acknowledged", Refused: "refused", Limited: "limited", Rejected: "rejected", Unconfirmed: "unconfirmed",
+	Postponed: "postponed",
 }
 
 // Config configures a Pool.
@@ -73,6 +75,8 @@ type Pool struct {
 	chosen *connection
 	// incarnation is that of the nodes in connections and in learned.
 	incarnation incarnation
+	// acceptedAt is the latest cluster time at which it has accepted spans, and formerTime that of its predecessor.
+	acceptedAt, formerTime model.Time
 	// learned has the nodes of the latest topology.
 	learned  []target
 	failures map[targetKey]failure
@@ -162,18 +166,6 @@ func (p *Pool) GetStatus() Status {
 		}
 	}
 	return status
-}
-
-// GetReplayDelay returns the time until a request that was spooled age ago is due.
-func (p *Pool) GetReplayDelay(age time.Duration) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	c := p.findConnection()
-	if c == nil {
-		return 0
-	}
-	now := c.estimateClock()
-	return c.topology.Replay.GetDueTime(now.Add(-max(age, 0))).Sub(now)
 }
 
 // CheckReadiness returns nil while a connected node accepts spans.

@@ -14,7 +14,7 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
-	topology, err := c.session.Probe(ctx)
+	topology, err := c.session.Probe(ctx, c.pool.getFormerTime())
 	if err != nil {
 		return err
 	}
@@ -31,6 +31,9 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 		c.pool.recordRefusingNode()
 	}
 	c.clockTime, c.clockReadAt = topology.Time, c.probedAt
+	if topology.IsAvailable {
+		c.pool.acceptedAt = max(c.pool.acceptedAt, topology.Time)
+	}
 	c.isLeaving, c.isExpired = c.needsMove, time.Since(c.createdAt) > c.maxAge
 	c.needsMove = false
 	c.minRoundTrip = min(c.minRoundTrip, time.Since(start))
@@ -73,7 +76,9 @@ func (c *connection) getProbeInterval(probeCount int) time.Duration {
 	defer c.pool.mutex.Unlock()
 	// An idle connection loses at most a third of its arrival delay to the clock's drift.
 	interval := min(idleProbeInterval, max(c.getArrivalDelay()*clockDriftDivisor/3, firstProbeInterval))
-	if c.isOutsideZone() {
+	if c.awaitsReplay() {
+		interval = min(interval, leadInterval)
+	} else if c.isOutsideZone() {
 		interval = min(interval, returnProbeInterval)
 	}
 	switch isSettled := c.hasSpareCapacity() && c.topology.FrameVersion != 0 && len(c.topology.Nodes) > 1; {

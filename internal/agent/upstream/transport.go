@@ -32,6 +32,8 @@ type Payload struct {
 	// Data is an uncompressed ExportTraceServiceRequest. Frame, unless nil, is another encoding of it.
 	Data  []byte
 	Frame *frame.Frame
+	// ReplayHeader is the value of agentapi.ReplayHeader, or empty.
+	ReplayHeader string
 }
 
 // Session is a connection to one node. It is safe for concurrent use.
@@ -40,7 +42,8 @@ type Session interface {
 	// arrivalDeadline is zero, the node refuses the request after that time.
 	Export(ctx context.Context, payload Payload, arrivalDeadline model.Time) Result
 	// Probe returns the node's state. Its Window is zero if the node does not serve agentapi.TopologyMethod.
-	Probe(ctx context.Context) (agentapi.Topology, error)
+	// formerTime is for the agentapi.TopologyRequest.
+	Probe(ctx context.Context, formerTime model.Time) (agentapi.Topology, error)
 	// WaitForEnd follows a successful Probe. It returns when the connection breaks, when the node asks for a
 	// reconnection, or when ctx ends.
 	WaitForEnd(ctx context.Context)
@@ -62,6 +65,8 @@ const (
 	Rejected
 	// Unconfirmed means possibly saved.
 	Unconfirmed
+	// Postponed means not saved, because other requests precede one with a ReplayHeader.
+	Postponed
 )
 
 // Result is the result of an attempt, or of all attempts of a request.

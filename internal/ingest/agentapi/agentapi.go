@@ -34,6 +34,8 @@ const (
 	LimitedHeader = "flowdedup-limited"
 	// ErrorHeader says why the node has refused definitions of a frame, whose spans it has saved nevertheless.
 	ErrorHeader = "flowdedup-error"
+	// ReplayHeader marks a request that an agent sends by the schedule of a Replay.
+	ReplayHeader = "flowdedup-replay"
 	// SpooledHeader is "true" if an agent has acknowledged the request from its spool.
 	SpooledHeader = "flowdedup-spooled"
 )
@@ -47,7 +49,11 @@ func HashService(name string) string {
 }
 
 // TopologyRequest describes an agent.
-type TopologyRequest struct{ Zone string }
+type TopologyRequest struct {
+	Zone string
+	// FormerTime, unless zero, is the latest time at which the agent's previous incarnation has accepted spans.
+	FormerTime model.Time `cbor:",omitempty"`
+}
 
 // Topology is one node's description of itself and of its cluster.
 type Topology struct {

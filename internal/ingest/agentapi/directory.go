@@ -27,6 +27,8 @@ const (
 type exchangeMessage struct {
 	Process model.Process
 	Report  report
+	// FormerTime is Directory.formerTime.
+	FormerTime model.Time `cbor:",omitempty"`
 }
 
 var exchangeMethod = transport.Method[exchangeMessage, exchangeMessage]{
@@ -61,6 +63,8 @@ type Directory struct {
 	mutex sync.Mutex
 	self  report
 	peers map[model.Process]peer
+	// formerTime is the latest TopologyRequest.FormerTime within findOutage that any member has received.
+	formerTime model.Time
 }
 
 // NewDirectory lets the other members learn of this node. The caller must call Run.
@@ -118,10 +122,25 @@ func (d *Directory) chooseMembers() (members []*state.Member) {
 func (d *Directory) buildMessage() *exchangeMessage {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return &exchangeMessage{d.config.Process, d.self}
+	return &exchangeMessage{d.config.Process, d.self, d.formerTime}
 }
 
+// updateReplay returns the schedule after a report of formerTime, which may be zero.
+func (d *Directory) updateReplay(formerTime model.Time) Replay {
+	current := d.config.View.GetState()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if findOutage(current).Contains(formerTime) {
+		d.formerTime = max(d.formerTime, formerTime)
+	}
+	return getReplay(current, d.formerTime)
+}
+
+// IsReplayActive reports whether agents may be sending by a schedule.
+func (d *Directory) IsReplayActive() bool { return d.updateReplay(0).isActive(d.config.View.GetTime()) }
+
 func (d *Directory) addReport(message *exchangeMessage) {
+	d.updateReplay(message.FormerTime)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.peers[message.Process] = peer{&message.Report, time.Now()}
@@ -178,7 +197,7 @@ func (d *Directory) GetTopology(request TopologyRequest) Topology {
 	topology := Topology{
 		ClusterID: current.ClusterID, Time: d.config.View.GetTime(), Window: current.Settings.Window, Self: d.config.Self,
 		IsAvailable: d.config.IsAccepting() && isAvailable(current, d.config.Self.ID),
-		Replay:      getReplay(current), IncarnationID: d.config.Network.GetClusterID(),
+		Replay:      d.updateReplay(request.FormerTime), IncarnationID: d.config.Network.GetClusterID(),
 	}
 	// The reports show a refusal of the whole cluster only seconds later.
 	if current.Refusal == "" {

@@ -12,9 +12,9 @@ import (
 
 // requestFields has the last value of each field in a header block that the server needs.
 type requestFields struct {
-	method, path, contentType, encoding, deadline, authorization string
-	timeout                                                      time.Duration
-	hasOnLimit                                                   bool
+	method, path, contentType, encoding, deadline, replay, authorization string
+	timeout                                                              time.Duration
+	hasOnLimit                                                           bool
 	// size is that of SETTINGS_MAX_HEADER_LIST_SIZE.
 	size int
 }
@@ -36,6 +36,8 @@ func (r *requestFields) addField(field hpack.HeaderField) {
 		r.authorization = field.Value
 	case agentapi.DeadlineHeader:
 		r.deadline = field.Value
+	case agentapi.ReplayHeader:
+		r.replay = field.Value
 	case "flowdedup-on-limit":
 		r.hasOnLimit = true
 	}

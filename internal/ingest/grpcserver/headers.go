@@ -114,7 +114,7 @@ func (c *connection) startCall(request *request, fields *requestFields) (Call, e
 	}
 	return c.handler.StartCall(Header{
 		Method: fields.path, Encoding: fields.encoding, Timeout: fields.timeout,
-		Authorization: fields.authorization, ArrivalDeadline: fields.deadline,
+		Authorization: fields.authorization, ArrivalDeadline: fields.deadline, Replay: fields.replay,
 		HasOnLimit: fields.hasOnLimit, RemoteAddress: c.remoteAddress, TLS: c.tls, Grant: &c.grant, Caller: request,
 	})
 }

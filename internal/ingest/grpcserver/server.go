@@ -35,8 +35,8 @@ type Header struct {
 	HasOnLimit bool
 	// RemoteAddress is "host:port".
 	RemoteAddress string
-	// ArrivalDeadline is the header agentapi.DeadlineHeader.
-	ArrivalDeadline string
+	// ArrivalDeadline is the header agentapi.DeadlineHeader, and Replay is agentapi.ReplayHeader.
+	ArrivalDeadline, Replay string
 	// Timeout is the grpc-timeout header, or 0.
 	Timeout time.Duration
 	// TLS is nil on a plaintext connection.

@@ -1,0 +1,151 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+
+	"flowdedup/internal/ingest/agentapi"
+	"flowdedup/internal/platform/host"
+)
+
+const (
+	testPassDuration = 20 * time.Second
+	testProxyLimit   = 4 << 10
+)
+
+// replayModel is a cluster behind a proxy that limits the size of requests.
+type replayModel struct {
+	t     *testing.T
+	start time.Time
+
+	mutex sync.Mutex
+	// deliveryCounts has an element for each span that fits the proxy, by name.
+	deliveryCounts map[string]int
+	random         *rand.Rand
+}
+
+func (m *replayModel) getStep(_ time.Duration, pass int) (agentapi.ReplayStep, error) {
+	delay := time.Until(m.start.Add(time.Duration(pass) * testPassDuration))
+	return agentapi.ReplayStep{Header: agentapi.ReplayInStep, Delay: max(delay, 0)}, nil
+}
+
+// buildRandomRequest has spans of random traces, of which some exceed testProxyLimit.
+func (m *replayModel) buildRandomRequest() (request []byte, oversizedCount int) {
+	var decoded tracepb.TracesData
+	require.NoError(m.t, proto.Unmarshal(buildRequest(fmt.Sprint(m.random.IntN(3), "/")), &decoded))
+	scope := decoded.GetResourceSpans()[0].GetScopeSpans()[0]
+	scope.Spans = nil
+	for range 1 + m.random.IntN(12) {
+		span := &tracepb.Span{TraceId: fmt.Appendf(nil, "%016d", m.random.IntN(50)), Name: fmt.Sprint(m.random.Uint64())}
+		if m.random.IntN(40) == 0 {
+			span.TraceState = strings.Repeat("x", testProxyLimit)
+			oversizedCount++
+		} else {
+			span.TraceState, m.deliveryCounts[span.GetName()] = strings.Repeat("x", m.random.IntN(testProxyLimit/2)), 0
+		}
+		scope.Spans = append(scope.Spans, span)
+	}
+	request, _ = proto.Marshal(&decoded)
+	return request, oversizedCount
+}
+
+func (m *replayModel) deliverRequest(ctx context.Context, request []byte, _ string) (ReplayOutcome, error) {
+	if host.Sleep(ctx, time.Millisecond) != nil {
+		return Deferred, nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(request) > testProxyLimit {
+		return Failed, errors.New("the request is too large")
+	} else if m.random.IntN(30) == 0 {
+		return Deferred, nil
+	}
+	var decoded tracepb.TracesData
+	if err := proto.Unmarshal(request, &decoded); err != nil {
+		return Failed, err
+	}
+	assert.NotNil(m.t, decoded.GetResourceSpans()[0].GetResource())
+	for _, span := range decoded.GetResourceSpans()[0].GetScopeSpans()[0].GetSpans() {
+		m.deliveryCounts[span.GetName()]++
+		assert.GreaterOrEqual(m.t, int(time.Since(m.start)/testPassDuration), agentapi.GetReplayPass(span.GetTraceId()))
+	}
+	return Delivered, nil
+}
+
+func (m *replayModel) replayFor(f *fixture, duration time.Duration) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), duration)
+	defer cancel()
+	f.config.GetReplayStep = m.getStep
+	f.Replay(ctx, m.deliverRequest)
+}
+
+// Only a power loss may repeat a span.
+func TestReplayDeliversEachSpanThatFitsOnceAndNeverBeforeItsPass(t *testing.T) {
+	for seed := range uint64(30) {
+		runWithSpool(t, seed, func(t *testing.T, f *fixture) {
+			m := &replayModel{t: t, start: time.Now(), deliveryCounts: map[string]int{}, random: rand.New(rand.NewPCG(seed, 0))}
+			failedCount, fault := 0, []string{"restart", "power loss", "full disk"}[seed%3]
+			for range 20 {
+				request, oversizedCount := m.buildRandomRequest()
+				require.NoError(t, f.AddRequest(request, 0))
+				failedCount += min(oversizedCount, 1)
+			}
+			if fault == "full disk" {
+				f.machine.SetDiskCapacity(1)
+			}
+			for fault != "full disk" && time.Since(m.start) < 3*testPassDuration {
+				m.replayFor(f, time.Duration(m.random.Int64N(int64(testPassDuration))))
+				if fault == "power loss" {
+					f.machine.Crash()
+				} else {
+					f.machine.Kill()
+				}
+				f.openSpool()
+			}
+			m.replayFor(f, 4*testPassDuration)
+			for name, count := range m.deliveryCounts {
+				require.True(t, count == 1 || count > 1 && fault == "power loss", "seed %d: %d of span %s", seed, count, name)
+			}
+			require.Len(t, f.machine.ListFiles(), failedCount, "seed %d", seed)
+			require.EqualValues(t, failedCount, f.entryCount.Load())
+			require.EqualValues(t, failedCount, f.failedCount.Load())
+		})
+	}
+}
+
+func TestFailingDiskLeavesAllOrNoneOfARefusedRequest(t *testing.T) {
+	names := []string{"a/1", "b/1", "c/1"}
+	for seed := range uint64(1500) {
+		runWithSpool(t, seed, func(t *testing.T, f *fixture) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			healthyCount := random.IntN(20)
+			f.config.Host.Disk = errorfs.Wrap(f.config.Host.Disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+				if healthyCount--; healthyCount < 0 && random.IntN(2) == 0 {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			err := f.addSpans(names...)
+			f.machine.Kill()
+			f.openSpool()
+			delivered, expected := f.replayFor(time.Second, ""), []string(nil)
+			if err == nil || errors.Is(err, ErrNotRemoved) && len(delivered) > 0 {
+				expected = names
+			}
+			require.ElementsMatch(t, expected, delivered, "seed %d: %v", seed, err)
+		})
+	}
+}

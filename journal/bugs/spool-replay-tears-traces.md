@@ -1,0 +1,33 @@
+# The replay tore slow traces, and waited for the age of a backup
+
+**Slow traces.** A model tester sent the two spans of each trace 20 s apart during an outage, with a window of 30 s. None of ten was whole. The replay at half speed doubled every distance.
+
+No single order of all requests can fix that: the replay must take twice the outage to add only half of its load, and any pause tears the traces that span it. So the replay now
+makes passes, each over the whole outage for a share of the trace IDs.
+
+| Passes and speed | Added load | Time that a trace leaves unused in its window |
+|---|---|---|
+| One, at full speed | 100%, which overloads a cluster at 55% | None |
+| Two, at full speed | 50% | None, so a retry after 1 s tears a slow trace |
+| **Three, at 1.5 times** | 50% | A third |
+
+A file is rewritten without the delivered spans after each pass, so a restart repeats nothing, and the spool's format stays the same. The passes follow from the existing `Replay`, so they work with released nodes.
+
+**Marks.** The traces at both ends of an outage must be torn, since a part of them is live. Their other parts arrived in unmarked records. An agent now labels those requests, and any that is behind
+the schedule, and the node records a refusal. It ignores the label outside of a replay, so no client can mark a healthy cluster.
+
+**Priority.** A scheduled request never waits for admission: the node postpones it. That starts no backoff in the agent, and sends no new request to the spool. A replay is also sent as a frame now, which costs a node less.
+
+**After a restore,** a model tester saw a replay wait 165 s for an outage of 9 s, because the gap in the metadata begins at the backup. No restored node can know when its predecessor stopped, but the agents do.
+Each reports its last acknowledgement, and the nodes take the latest. The earliest, or the oldest spooled file, would let one host that was cut off delay all. If every agent has restarted since, the old delay remains.
+
+**An election during a replay** ended the schedule, since that came from the latest gap. It now comes from the latest one that exceeds a window.
+
+**Costs.**
+- Up to three calls and two synced rewrites for each file, instead of one call.
+- Linked traces in different passes arrive up to four thirds of the outage apart, so from about 4 minutes on, the default `lookback` leaves some links unresolved. An agent cannot keep them together, because a trace's other hosts do not see its links.
+- Agents of b00fde79 keep their one pass, so during the upgrade of a fleet the two kinds are not in step.
+- A stop of 4 minutes under two simulated agents left 251 of 270 traces whole that each took nine tenths of a window. All others were marked, and 105 records were not.
+
+**Tests.** `TestReplayKeepsSlowTracesWholeAndMarksThoseThatItTears`, `TestReplayAfterARestoreTakesTwiceTheOutage`, `TestReplayIsPostponedInsteadOfWaitingAndMarksNothingWithoutAnOutage`, and the seeded
+`TestReplayKeepsEachTraceInItsWindowOrCallsItTorn` and `TestReplayAddsHalfOfTheLoadThroughout`.
