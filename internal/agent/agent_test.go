@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,4 +55,11 @@ func TestRequestThatIsTooLargeForAProxyIsRejectedWithoutARetry(t *testing.T) {
 	_, err := embedded.Export(t.Context(), request)
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	require.EqualValues(t, 1, embedded.GetStatus().AttemptCount)
+}
+
+func TestAuthorityHasTheNameAndThePortOfTheEndpoint(t *testing.T) {
+	var authority atomic.Value
+	endpoint := "localhost:" + startProxy(t, 1<<10, func(request *http.Request) { authority.Store(request.Host) })
+	startEmbedded(t, endpoint)
+	require.Equal(t, endpoint, authority.Load())
 }

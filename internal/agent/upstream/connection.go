@@ -35,6 +35,8 @@ const (
 	minProbeInterval      = 100 * time.Millisecond
 	overloadProbeInterval = 2 * time.Second
 	probeTimeout          = 5 * time.Second
+	// credentialsInterval is the least time between two probes that read the credentials.
+	credentialsInterval = time.Minute
 
 	// A node is silent once its probe has been pending for silentTickCount ticks after another node has responded.
 	// A tick is a request's slow duration over silenceTickDivisor. Those that this process misses in a pause do not count.
@@ -61,6 +63,9 @@ type connection struct {
 	needsProbe notify.Signal
 	// cancel ends monitor, which closes the session.
 	cancel context.CancelFunc
+	// Only probe uses these two.
+	credentialsCheckedAt time.Time
+	hasOldCredentials    bool
 
 	// The other fields require Pool.mutex. topology is the latest probe's answer, which arrived at probedAt.
 	topology              agentapi.Topology
@@ -68,11 +73,12 @@ type connection struct {
 	minRoundTrip          time.Duration
 	avoidedUntil          time.Time
 	attemptCount          int
+	hasAcknowledged       bool
 	// The node's clock had reached clockTime at clockReadAt.
 	clockTime   model.Time
 	clockReadAt time.Time
 	// needsMove is true once the node has asked this agent to leave. The next probe then sets isLeaving, so that the slot
-	// chooses from a current topology. isExpired is likewise set by a probe after maxAge.
+	// chooses from a current topology. isExpired is likewise set by a probe after maxAge or with hasOldCredentials.
 	needsMove, isLeaving, isExpired bool
 	// isRetired is true once the connection has left its slot. It closes with its last attempt.
 	isRetired bool
@@ -81,11 +87,11 @@ type connection struct {
 }
 
 // connect calls install, under mutex, once candidate has answered a probe. It closes the connection if that fails.
+// dialContext and timeout bound only the call.
 func (p *Pool) connect(
-	ctx context.Context, candidate target, timeout time.Duration, install func(*connection) error,
+	ctx, dialContext context.Context, candidate target, timeout time.Duration, install func(*connection) error,
 ) error {
-	deadline := time.Now().Add(timeout)
-	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
+	dialContext, cancelDial := context.WithTimeout(dialContext, timeout)
 	defer cancelDial()
 	session, err := p.config.Dial(dialContext, candidate.Address, candidate.serverName)
 	if err != nil {
@@ -94,9 +100,10 @@ func (p *Pool) connect(
 	connectionContext, cancel := context.WithCancel(ctx)
 	c := &connection{
 		pool: p, target: candidate, session: session, createdAt: time.Now(), needsProbe: notify.NewSignal(),
-		maxAge: addJitter(maxConnectionAge), cancel: cancel, minRoundTrip: math.MaxInt64,
+		maxAge: addJitter(maxConnectionAge), credentialsCheckedAt: time.Now(), cancel: cancel,
+		minRoundTrip: math.MaxInt64,
 	}
-	err = c.probe(connectionContext, time.Until(deadline))
+	err = c.probe(dialContext, timeout)
 	p.mutex.Lock()
 	p.dialCount++
 	if err == nil {
@@ -156,7 +163,7 @@ func (c *connection) export(ctx context.Context, payload Payload) Result {
 // applyAcknowledgement requires Pool.mutex. The chance to leave grows with the time since the previous response, so it
 // is the same for a busy and a quiet agent.
 func (c *connection) applyAcknowledgement(result Result) {
-	c.pool.acceptedAt = max(c.pool.acceptedAt, result.Arrival)
+	c.pool.acceptedAt, c.hasAcknowledged = max(c.pool.acceptedAt, result.Arrival), true
 	if result.Arrival > c.estimateClock() {
 		c.clockTime, c.clockReadAt = result.Arrival, time.Now()
 	}
@@ -224,6 +231,10 @@ func (c *connection) retireLocked(cause error) {
 			c.pool.config.Logger.Debug("left a node", "address", c.target.Address, "cause", cause)
 			c.pool.recordConnectionEnd(c)
 			c.isEndedByNode = errors.Is(cause, errEnded) || status.Code(cause) == codes.Unavailable
+			if c.pool.findConnection() == nil && !errors.Is(cause, errSuperseded) {
+				c.pool.lastTarget = c.target
+				c.pool.disconnected.NotifyAll()
+			}
 		}
 	}
 	c.isRetired = true

@@ -57,10 +57,10 @@ type fakeCluster struct {
 	mutex sync.Mutex
 	nodes []*fakeNode
 	// routes maps the reachable addresses to their nodes. A dial of any other address hangs.
-	routes                map[string]*fakeNode
-	dialCount, probeCount int
-	payloads              []string
-	sessions              []*fakeSession
+	routes                                    map[string]*fakeNode
+	dialCount, probeCount, credentialsVersion int
+	payloads                                  []string
+	sessions                                  []*fakeSession
 }
 
 // newFakeCluster has a node for each of names, in the zone that is the name's first letter.
@@ -146,9 +146,10 @@ func getClusterTime() model.Time { return model.Time(time.Now().Add(clockOffset)
 
 type fakeSession struct {
 	*fakeCluster
-	node    *fakeNode
-	closed  chan struct{}
-	closing sync.Once
+	node               *fakeNode
+	credentialsVersion int
+	closed             chan struct{}
+	closing            sync.Once
 }
 
 func (c *fakeCluster) dial(_ context.Context, address, _ string) (Session, error) {
@@ -159,7 +160,7 @@ func (c *fakeCluster) dial(_ context.Context, address, _ string) (Session, error
 	if node == nil {
 		node = &fakeNode{isSilent: true}
 	}
-	session := &fakeSession{fakeCluster: c, node: node, closed: make(chan struct{})}
+	session := &fakeSession{fakeCluster: c, node: node, credentialsVersion: c.credentialsVersion, closed: make(chan struct{})}
 	c.sessions = append(c.sessions, session)
 	return session, nil
 }
@@ -240,6 +241,12 @@ func (s *fakeSession) Probe(ctx context.Context, _ model.Time) (agentapi.Topolog
 		return cmp.Compare(min(a.Zone, "b"), min(b.Zone, "b"))
 	})
 	return topology, host.Sleep(ctx, 5*time.Millisecond)
+}
+
+func (s *fakeSession) HasOldCredentials() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.credentialsVersion != s.fakeCluster.credentialsVersion
 }
 
 func (s *fakeSession) WaitForEnd(ctx context.Context) { _ = notify.Wait(ctx, s.closed) }

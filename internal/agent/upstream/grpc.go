@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -41,7 +42,7 @@ const limitMarker = `" is limited: `
 // GRPCConfig configures the sessions of one agent.
 type GRPCConfig struct {
 	Network host.Network
-	// The files of Credentials are read for each connection, so that a rotation needs no restart.
+	// The files of Credentials are read for each connection, and again while it lasts, so that a rotation needs no restart.
 	Credentials credential.ClientFlags
 	Zone        string
 	// Encoder learns whether the cluster takes frames.
@@ -55,7 +56,10 @@ type grpcSession struct {
 	frames        frameSession
 	client        *grpcclient.Connection
 	address       string
+	credentials   [sha256.Size]byte
 	lacksTopology atomic.Bool
+	// lacksALPN is true if the TLS server has not chosen h2. A load balancer that ends TLS may pass it on nevertheless.
+	lacksALPN bool
 }
 
 // snappyWriters pools *s2.Writer.
@@ -74,12 +78,14 @@ func NewGRPCDialer(config GRPCConfig) Dialer {
 		if err != nil {
 			return nil, err
 		}
+		serverName = cmp.Or(config.Credentials.ServerName, serverName)
+		_, port, _ := net.SplitHostPort(address) // The dial has accepted it.
 		client := grpcclient.Config{
-			Scheme: "http", Authority: address, Headers: []hpack.HeaderField{{Name: "user-agent", Value: "flowdedup-agent"}},
+			Scheme: "http", Authority: net.JoinHostPort(serverName, port),
+			Headers: []hpack.HeaderField{{Name: "user-agent", Value: "flowdedup-agent"}},
 		}
 		if tlsConfig != nil {
-			tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, serverName)
-			client.Scheme, client.Authority = "https", tlsConfig.ServerName
+			client.Scheme, tlsConfig.ServerName = "https", serverName
 			socket, err = startTLS(ctx, socket, tlsConfig)
 		}
 		if err != nil {
@@ -88,8 +94,27 @@ func NewGRPCDialer(config GRPCConfig) Dialer {
 		if token != "" {
 			client.Headers = append(client.Headers, hpack.HeaderField{Name: "authorization", Value: "Bearer " + token})
 		}
-		return &grpcSession{config: &config, address: address, client: grpcclient.NewConnection(socket, client)}, nil
+		encrypted, isEncrypted := socket.(*tls.Conn)
+		return &grpcSession{
+			config: &config, address: address, credentials: identifyCredentials(tlsConfig, token),
+			lacksALPN: isEncrypted && encrypted.ConnectionState().NegotiatedProtocol == "",
+			client:    grpcclient.NewConnection(socket, client),
+		}, nil
 	}
+}
+
+// identifyCredentials takes the results of credential.ClientFlags.Load.
+func identifyCredentials(config *tls.Config, token string) [sha256.Size]byte {
+	content := []byte(token)
+	if config != nil && len(config.Certificates) > 0 {
+		content = append(content, bytes.Join(config.Certificates[0].Certificate, nil)...)
+	}
+	return sha256.Sum256(content)
+}
+
+func (s *grpcSession) HasOldCredentials() bool {
+	tlsConfig, token, err := s.config.Credentials.Load()
+	return err == nil && identifyCredentials(tlsConfig, token) != s.credentials
 }
 
 // startTLS closes socket if it fails.
@@ -208,6 +233,8 @@ func (s *grpcSession) Probe(ctx context.Context, formerTime model.Time) (topolog
 	}
 	if err == nil {
 		err = codec.Decode(response.Message, &topology)
+	} else if s.lacksALPN {
+		err = fmt.Errorf("%w (the server has not chosen h2 in the TLS handshake)", err)
 	}
 	if err == nil {
 		s.updateFrameOffer(topology)

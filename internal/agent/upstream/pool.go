@@ -88,6 +88,9 @@ type Pool struct {
 	suspectedAt time.Time
 	// standbyReplacedAt is the time at which replaceUnresponsiveStandby has last acted.
 	standbyReplacedAt time.Time
+	// disconnected follows each loss of the last connection, which was to lastTarget.
+	disconnected notify.Broadcast
+	lastTarget   target
 	// changed follows each change of a slot or of a connection's state.
 	changed                              notify.Broadcast
 	lastError                            error

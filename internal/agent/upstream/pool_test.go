@@ -331,3 +331,35 @@ func TestDialsBackOffAndResumeAfterAnOutage(t *testing.T) {
 		require.NoError(t, c.pool.CheckReadiness())
 	})
 }
+
+func TestAgentReconnectsAtOnceWhenItsLoadBalancerEndsTheConnections(t *testing.T) {
+	for _, interval := range []time.Duration{3 * time.Second, 12 * time.Second, 25 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newFakeCluster(t, "a1", "a2", "b1", "b2")
+			c.routes = map[string]*fakeNode{"balancer:4317": c.nodes[0]}
+			c.startPool("balancer:4317").deliver()
+			for range 30 {
+				c.closeSessions(c.nodes[0])
+				result, latency := c.deliver()
+				require.Equal(t, Acknowledged, result.Outcome)
+				require.Less(t, latency, 200*time.Millisecond)
+				time.Sleep(interval)
+			}
+		})
+	}
+}
+
+func TestAgentUsesRenewedCredentialsWithinFourMinutes(t *testing.T) {
+	for delay := time.Duration(0); delay < 10*time.Minute; delay += 13 * time.Second {
+		runWithPool(t, func(t *testing.T, c *fakeCluster) {
+			time.Sleep(delay)
+			c.withNodes(func(*fakeNode) { c.credentialsVersion++ }, c.nodes[0])
+			time.Sleep(4 * time.Minute)
+			c.pool.mutex.Lock()
+			defer c.pool.mutex.Unlock()
+			for _, connection := range c.pool.connections {
+				require.False(t, connection.session.HasOldCredentials())
+			}
+		})
+	}
+}

@@ -18,6 +18,10 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
+	roundTrip := time.Since(start)
+	if time.Since(c.credentialsCheckedAt) >= credentialsInterval {
+		c.credentialsCheckedAt, c.hasOldCredentials = time.Now(), c.session.HasOldCredentials()
+	}
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	if err := c.pool.checkIncarnation(c, getIncarnation(topology)); err != nil {
@@ -34,9 +38,9 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 	if topology.IsAvailable {
 		c.pool.acceptedAt = max(c.pool.acceptedAt, topology.Time)
 	}
-	c.isLeaving, c.isExpired = c.needsMove, time.Since(c.createdAt) > c.maxAge
+	c.isLeaving, c.isExpired = c.needsMove, time.Since(c.createdAt) > c.getMaxAge() || c.hasOldCredentials
 	c.needsMove = false
-	c.minRoundTrip = min(c.minRoundTrip, time.Since(start))
+	c.minRoundTrip = min(c.minRoundTrip, roundTrip)
 	if len(topology.Nodes) > 0 {
 		c.pool.learned = listLearnedTargets(topology, c.target.serverName)
 	}

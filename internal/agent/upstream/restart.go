@@ -22,7 +22,8 @@ func (p *Pool) returnAfterRestart(ctx context.Context, ended *connection) {
 		if err != nil || !p.isAwaited(ended) {
 			return
 		}
-		err = p.connect(ctx, ended.target, maxDialTimeout, func(c *connection) error { return p.restorePrimary(ended, c) })
+		install := func(c *connection) error { return p.restorePrimary(ended, c) }
+		err = p.connect(ctx, ctx, ended.target, maxDialTimeout, install)
 		if errors.Is(err, errNoImprovement) {
 			divisor = openPortDivisor
 		}

@@ -32,10 +32,11 @@ const (
 	maxEmptySlotBackoff    = 10 * time.Second
 	maxDisconnectedBackoff = time.Second
 
-	// A connection that ends within minConnectionLifetime counts as a failure of its target.
+	// A connection that ends within minConnectionLifetime counts as a failure of its target, unless that is an endpoint
+	// which has served requests. A proxy ends a connection after a number of them.
 	minConnectionLifetime = 10 * time.Second
-	// A slot chooses again after half of maxConnectionAge to all of it, so that renewed credentials are used, and so
-	// that standbys and the agents of a nearly idle cluster reach new nodes too.
+	// A slot chooses again after half of maxConnectionAge to all of it, so that standbys and the agents of a nearly idle
+	// cluster reach new nodes too.
 	maxConnectionAge = 10 * time.Minute
 	// warningInterval is the least time between two warnings of a slot.
 	warningInterval = 30 * time.Second
@@ -66,26 +67,47 @@ func (s *slot) run(ctx context.Context) {
 	if s.index == standbySlot {
 		s.waitForFirstPrimary(ctx)
 	}
-	for failureCount := 0; ctx.Err() == nil; {
-		candidate, retryDelay, changed := s.chooseTarget(ctx)
+	for ctx.Err() == nil {
+		s.searchUntilDisconnection(ctx)
+		s.pool.mutex.Lock()
+		s.prefersEndpoints = !s.pool.lastTarget.isLearned
+		s.pool.mutex.Unlock()
+	}
+}
+
+// searchUntilDisconnection dials better targets until the agent loses its last connection. That ends a dial or a pause in
+// progress, which may be long because no request was waiting for it.
+func (s *slot) searchUntilDisconnection(ctx context.Context) {
+	searchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.pool.mutex.Lock()
+	disconnected := s.pool.disconnected.WatchNext()
+	s.pool.mutex.Unlock()
+	s.pool.tasks.Go(func() {
+		_ = notify.Wait(searchContext, disconnected)
+		cancel()
+	})
+	for failureCount := 0; searchContext.Err() == nil; {
+		candidate, retryDelay, changed := s.chooseTarget(searchContext)
 		if candidate == nil {
-			waitContext, cancel := context.WithTimeout(ctx, retryDelay)
+			waitContext, cancel := context.WithTimeout(searchContext, retryDelay)
 			_ = notify.Wait(waitContext, changed)
 			cancel()
 			continue
 		}
-		if err := s.pool.connect(ctx, *candidate, s.dialTimeout, s.installConnection); err != nil {
-			if other, isOther := errors.AsType[incarnationError](err); isOther && !candidate.isLearned &&
-				s.pool.followEndpoint(ctx, other) {
-				continue
-			}
-			s.recordDialFailure(ctx, *candidate, err)
-			failureCount++
-		} else {
+		err := s.pool.connect(ctx, searchContext, *candidate, s.dialTimeout, s.installConnection)
+		other, isOther := errors.AsType[incarnationError](err)
+		switch {
+		case err == nil:
 			s.prefersEndpoints = s.prefersEndpoints && !candidate.isLearned
 			failureCount = 0
+		case isOther && !candidate.isLearned && s.pool.followEndpoint(searchContext, other), searchContext.Err() != nil:
+			continue
+		default:
+			s.recordDialFailure(*candidate, err)
+			failureCount++
 		}
-		_ = host.Sleep(ctx, addJitter(getBackoff(firstDialPause, failureCount, s.getMaxDialPause())))
+		_ = host.Sleep(searchContext, addJitter(getBackoff(firstDialPause, failureCount, s.getMaxDialPause())))
 	}
 }
 
@@ -225,7 +247,7 @@ func (s *slot) getDialTimeout(candidate target, candidateCount int) time.Duratio
 
 // recordConnectionEnd updates the history of the target of c. It requires mutex.
 func (p *Pool) recordConnectionEnd(c *connection) {
-	if time.Since(c.createdAt) >= minConnectionLifetime {
+	if time.Since(c.createdAt) >= minConnectionLifetime || c.hasAcknowledged && !c.target.isLearned {
 		delete(p.failures, c.target.getKey())
 	} else {
 		p.addFailure(c.target, 0)
@@ -246,11 +268,11 @@ func (p *Pool) addFailure(failed target, minBackoff time.Duration) {
 	p.failures[failed.getKey()] = failure{count: count + 1, failedAt: time.Now(), backoff: addJitter(backoff)}
 }
 
-func (s *slot) recordDialFailure(ctx context.Context, failed target, err error) {
+func (s *slot) recordDialFailure(failed target, err error) {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
 	s.pool.addFailure(failed, 0)
-	if errors.Is(err, errNoImprovement) || ctx.Err() != nil {
+	if errors.Is(err, errNoImprovement) {
 		s.prefersEndpoints = false
 		return
 	}

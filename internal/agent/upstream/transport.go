@@ -47,6 +47,8 @@ type Session interface {
 	// WaitForEnd follows a successful Probe. It returns when the connection breaks, when the node asks for a
 	// reconnection, or when ctx ends.
 	WaitForEnd(ctx context.Context)
+	// HasOldCredentials reports whether a new session would present other credentials.
+	HasOldCredentials() bool
 	// Close fails the calls in progress.
 	Close()
 }

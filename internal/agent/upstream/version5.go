@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -12,6 +13,18 @@ import (
 // version5AttemptTimeout replaces the arrival deadline on a node of format version 5. Such a node saves a request
 // within its timeout after reading it, and reads it within that timeout after a round trip that followed its sending.
 const version5AttemptTimeout = maxArrivalDelay / 2
+
+// version5ConnectionAge replaces maxConnectionAge until the cluster has left format version 5. Its old nodes end
+// connections after that time, so the agents would otherwise gather on the upgraded ones.
+const version5ConnectionAge = 3 * time.Minute
+
+// getMaxAge requires Pool.mutex.
+func (c *connection) getMaxAge() time.Duration {
+	if c.topology.Window != 0 && c.topology.FrameVersion == 0 {
+		return time.Duration(c.maxAge.Seconds() / maxConnectionAge.Seconds() * float64(version5ConnectionAge))
+	}
+	return c.maxAge
+}
 
 // probeWithExport probes a node of format version 5 with an empty request, which passes its admission.
 func (s *grpcSession) probeWithExport(ctx context.Context) (agentapi.Topology, error) {

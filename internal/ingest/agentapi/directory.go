@@ -200,7 +200,7 @@ func (d *Directory) GetTopology(request TopologyRequest) Topology {
 		Replay:      d.updateReplay(request.FormerTime), IncarnationID: d.config.Network.GetClusterID(),
 	}
 	// The reports show a refusal of the whole cluster only seconds later.
-	if current.Refusal == "" {
+	if current.Refusal == "" && knowsAllNodes(current) {
 		topology.Nodes = d.balance.Load().drawNodes(request.Zone)
 	}
 	if offersFrames(current) {
