@@ -21,6 +21,7 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -51,43 +52,88 @@ func sendSpreadTraces(t *testing.T, agents []*simulatedAgent, duration time.Dura
 	return traceCount
 }
 
+// checkSpooledTraces fails unless 95% of the traces around the 3 minutes of runOutage are whole.
+func checkSpooledTraces(t *testing.T, runOutage func(c *simcluster.Cluster, agents []*simhost.Machine)) error {
+	c := simcluster.New(t, model.Settings{
+		Window: 10 * time.Second, Bucket: time.Minute, Lookback: 10 * time.Second, ShardCount: 2,
+	})
+	c.StartNodes()
+	c.WaitUntilReady()
+	var agents []*simulatedAgent
+	var machines []*simhost.Machine
+	for index := range *replayAgentCount {
+		agents = append(agents, startSpoolingAgent(t, c, fmt.Sprint("agent", index)))
+		machines = append(machines, agents[index].machine)
+	}
+	// Without a schedule, this agent would need several windows for its backlog.
+	agents[0].machine.SetLink(simhost.Link{Delay: 250 * time.Millisecond})
+	var outage sync.WaitGroup
+	outage.Go(func() {
+		time.Sleep(3 * time.Second)
+		runOutage(c, machines)
+	})
+	traceCount := sendSpreadTraces(t, agents, 3*time.Minute+10*time.Second)
+	outage.Wait()
+	time.Sleep(7 * time.Minute)
+
+	wholeCount := 0
+	for _, record := range listAllRecords(t, c) {
+		if record.SpanCount == 3 {
+			wholeCount += int(record.OccurrenceCount)
+		}
+	}
+	t.Logf("%d of %d traces are whole", wholeCount, traceCount)
+	if wholeCount < traceCount*95/100 {
+		return fmt.Errorf("%d of %d traces are whole", wholeCount, traceCount)
+	}
+	return nil
+}
+
 func TestTracesThatAgentsSpoolInAnOutageArriveWhole(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := simcluster.New(t, model.Settings{
-			Window: 10 * time.Second, Bucket: time.Minute, Lookback: 10 * time.Second, ShardCount: 2,
-		})
-		c.StartNodes()
-		c.WaitUntilReady()
-		var agents []*simulatedAgent
-		for index := range *replayAgentCount {
-			config := agent.Config{SpoolDirectory: "/spool", SpoolSize: 1 << 30}
-			agents = append(agents, startAgentOnMachine(t, c, fmt.Sprint("agent", index), config))
-		}
-		// Without a schedule, this agent would need several windows for its backlog.
-		agents[0].machine.SetLink(simhost.Link{Delay: 250 * time.Millisecond})
-		var outage sync.WaitGroup
-		outage.Go(func() {
-			time.Sleep(3 * time.Second)
+		require.NoError(t, checkSpooledTraces(t, func(c *simcluster.Cluster, _ []*simhost.Machine) {
 			c.StopNodes()
 			time.Sleep(3 * time.Minute)
 			c.StartNodes()
-		})
-		traceCount := sendSpreadTraces(t, agents, 3*time.Minute+10*time.Second)
-		outage.Wait()
-		time.Sleep(7 * time.Minute)
+		}))
+	})
+}
 
-		wholeCount := 0
-		for _, bucket := range c.WaitUntilSealed(time.Now()) {
-			for record, err := range c.Client.ListRepresentatives(t.Context(), bucket.Start, nil) {
-				require.NoError(t, err)
-				if record.SpanCount == 3 {
-					wholeCount += int(record.OccurrenceCount)
-				}
+func TestTracesThatAgentsSpoolWhileTheyAreCutOffArriveWhole(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		knownissues.ExpectFailure(t, checkSpooledTraces(t, func(c *simcluster.Cluster, agents []*simhost.Machine) {
+			partitionMachines(c, c.Machines, agents)
+			time.Sleep(3 * time.Minute)
+			c.World.Heal()
+			// That is several times the usual traffic of the busiest agent.
+			agents[0].SetLink(simhost.Link{BytesPerSecond: 4 << 10, Destinations: c.Machines})
+		}))
+	})
+}
+
+// The outage is several times the lookback. Each source is a flow of its own, and each target a repeat.
+func TestLinksThatAnAgentSpoolsInALongOutageAreResolved(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		a := startSpoolingAgent(t, c, "agent")
+		c.StopNodes()
+		for number := 0; number < 180; number += 2 {
+			target := harness.Span{Trace: harness.NewTraceID(number), Name: "publish"}
+			answer, _ := a.postSpans(target,
+				harness.Span{Trace: harness.NewTraceID(number + 1), Name: fmt.Sprint(number), Links: []model.TraceID{target.Trace}})
+			require.Equal(t, http.StatusOK, answer.StatusCode, answer.Body)
+			time.Sleep(500 * time.Millisecond)
+		}
+		c.StartNodes()
+		time.Sleep(3 * time.Minute)
+		var failure error
+		for _, record := range listAllRecords(t, c) {
+			if len(record.UnresolvedLinks) > 0 {
+				failure = fmt.Errorf("trace %s has an unresolved link", record.TraceID)
 			}
 		}
-		t.Logf("%d of %d traces are whole", wholeCount, traceCount)
-		require.GreaterOrEqual(t, wholeCount, traceCount*95/100)
+		knownissues.ExpectFailure(t, failure)
 	})
 }
 

@@ -142,6 +142,8 @@ func (a *agent) replayRequest(ctx context.Context, data []byte, replayHeader str
 	switch {
 	case result.Outcome == upstream.Acknowledged && result.RejectedSpans <= request.InvalidSpanCount:
 		return spool.Delivered, nil
+	case result.Outcome == upstream.Postponed:
+		return spool.Postponed, result.Err
 	case result.Outcome == upstream.Rejected, isCauseUnknown && a.pool.DeliverEmptyRequest(ctx):
 		return spool.Failed, result.Err
 	}

@@ -4,7 +4,7 @@ Model testers and a model reviewer found these.
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
-| After a load balancer's GOAWAY, the agent had no connection for up to 8 s, and an SDK dropped 5% of its spans. | Both slots were dialing the unreachable learned addresses, or pausing, with the long limits that apply while a connection exists. | The loss of the last connection ends those waits, and the slots begin with the kind of address that was working. An endpoint that has served requests is not backed off, however short its connection was. | `TestAgentReconnectsAtOnceWhenItsLoadBalancerEndsTheConnections` |
+| After a load balancer's GOAWAY, the agent had no connection for up to 8 s, and an SDK dropped 5% of its spans. | Both slots were dialing the unreachable learned addresses, or pausing, with the long limits that apply while a connection exists. | The loss of the last connection ends those waits, and the slots begin with the kind of address that was working. That alone left 4 of 24 reconnections above 3 s, so one slot also keeps to the endpoints. An endpoint that has served requests is not backed off, however short its connection was. | `TestAgentReconnectsAtOnceWhenItsLoadBalancerEndsTheConnections` |
 | A proxy that routes by name answered 404. With TLS, the authority lacked the port and an IPv6 address's brackets. | The authority was the resolved address, or the bare server name. | It is the endpoint's name with the port. | `TestAuthorityHasTheNameAndThePortOfTheEndpoint`, `TestTLSSessionSendsAValidAuthorityAndNoticesNewCredentials` |
 | "Replace the authority" denied each connection once. | Credentials were read only at a dial, up to 12 minutes apart. | A probe compares the files with the connection's, at most once a minute. A shorter connection age would triple every fleet's handshakes. | `TestAgentUsesRenewedCredentialsWithinFourMinutes` |
 | In an upgrade from format version 5, the first new node got up to 100% of the spans. | It listed only itself, and a learned node outranks an endpoint. | No node is listed until all can be. Meanwhile the agent ends its connections after the old nodes' 3 minutes. | `TestTopologyListsNoNodesWhileSomeSendNoReports` |

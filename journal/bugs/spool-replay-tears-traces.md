@@ -16,16 +16,27 @@ A file is rewritten without the delivered spans after each pass, so a restart re
 **Marks.** The traces at both ends of an outage must be torn, since a part of them is live. Their other parts arrived in unmarked records. An agent now labels those requests, and any that is behind
 the schedule, and the node records a refusal. It ignores the label outside of a replay, so no client can mark a healthy cluster.
 
-**Priority.** A scheduled request never waits for admission: the node postpones it. That starts no backoff in the agent, and sends no new request to the spool. A replay is also sent as a frame now, which costs a node less.
+**Priority.** A request that is scheduled or over a window old never waits for admission: the node postpones it. That starts no backoff in the agent, and sends no new request to the spool. A replay is also sent as a frame now, which costs a node less.
 
 **After a restore,** a model tester saw a replay wait 165 s for an outage of 9 s, because the gap in the metadata begins at the backup. No restored node can know when its predecessor stopped, but the agents do.
 Each reports its last acknowledgement, and the nodes take the latest. The earliest, or the oldest spooled file, would let one host that was cut off delay all. If every agent has restarted since, the old delay remains.
 
 **An election during a replay** ended the schedule, since that came from the latest gap. It now comes from the latest one that exceeds a window.
 
+**Still open: an outage in which the metadata keeps working.** It has no schedule. With all agents cut off for 3 minutes and the busiest on a slow link, 166 of 571 traces were whole; without that
+link, 567. These designs were considered, and none was built:
+
+| Source of the schedule | Why not |
+|---|---|
+| Each agent's own view of the outage | A quiet host knows its start only to minutes, and the error is doubled. One host that was cut off would wait for twice its outage, to no use. |
+| A time in which no node accepted spans | An idle cluster looks the same, and its false schedule would displace a real one or delay a lone agent. |
+| The recorded refusals | They include partial ones, where a replay at once still reaches the traces' windows. |
+| Mark every late replay | One host could then mark all records, for as long as it stays behind. |
+
 **Costs.**
 - Up to three calls and two synced rewrites for each file, instead of one call.
-- Linked traces in different passes arrive up to four thirds of the outage apart, so from about 4 minutes on, the default `lookback` leaves some links unresolved. An agent cannot keep them together, because a trace's other hosts do not see its links.
+- Linked traces in different passes arrive up to four thirds of the outage apart, so from about 4 minutes on, the default `lookback` leaves some links unresolved. Half speed only doubled their distance, so this is a new known issue.
+  An agent cannot keep them together, because a trace's other hosts do not see its links. Shorter passes would bound the distance, and tear the traces at the end of each.
 - Agents of b00fde79 keep their one pass, so during the upgrade of a fleet the two kinds are not in step.
 - A stop of 4 minutes under two simulated agents left 251 of 270 traces whole that each took nine tenths of a window. All others were marked, and 105 records were not.
 

@@ -41,7 +41,7 @@ func (d *delivery) listPieces(lastPass int) (pieces [][]int, err error) {
 	return pieces, spans.GetError()
 }
 
-// deliverPieces stops at the first piece that is Deferred. It halves one that has Failed, down to single spans.
+// deliverPieces stops at the first piece that is Deferred or Postponed. It halves one that has Failed, down to single spans.
 func (d *delivery) deliverPieces(pieces [][]int, deliver func([]byte) (ReplayOutcome, error)) (total ReplayOutcome) {
 	for len(pieces) > 0 {
 		piece, start := pieces[0], time.Now()
@@ -52,8 +52,8 @@ func (d *delivery) deliverPieces(pieces [][]int, deliver func([]byte) (ReplayOut
 			for _, index := range piece {
 				d.isDelivered[index] = true
 			}
-		case Deferred:
-			return Deferred
+		case Deferred, Postponed:
+			return outcome
 		case Failed:
 			d.failureDuration, d.lastError = d.failureDuration+time.Since(start), err
 			if half := len(piece) / 2; half > 0 {

@@ -18,7 +18,7 @@ type queueKey struct {
 	hasFailed bool
 	// isLarge is true for a file of more than maxPieceSize.
 	isLarge bool
-	// isScheduled is true for a file from an outage, which the nodes accept only if they have spare capacity.
+	// isScheduled is true for a file that is replayed in passes.
 	isScheduled bool
 }
 
@@ -40,7 +40,7 @@ func (q *queue) isReady() bool {
 	return len(q.entries) > 0 && !q.isPaused && q.activeCount < q.maxActiveCount
 }
 
-// IsBlocked reports whether the cluster has deferred the latest replay of service that has the priority of new spans.
+// IsBlocked reports whether the cluster has deferred the latest unscheduled replay of service.
 func (s *Spool) IsBlocked(service string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

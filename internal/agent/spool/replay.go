@@ -35,6 +35,8 @@ const (
 	Delivered ReplayOutcome = iota
 	// Deferred means that the cluster does not accept the service's spans now.
 	Deferred
+	// Postponed means that it accepts only new spans now.
+	Postponed
 	// Failed means that the cause is in this request.
 	Failed
 )
@@ -64,7 +66,7 @@ func (s *Spool) Replay(ctx context.Context, deliver Deliverer) {
 			decoded, _ := readHeader(s.config.Host.Disk, s.getPath(taken)) // replayFile reports the error.
 			taken.receivedAt, taken.requestSize = decoded.receivedAt, decoded.requestSize
 		}
-		if step, _ := s.getStep(taken); step.Delay > 0 || step.Header != "" && !taken.queue.isScheduled {
+		if step, _ := s.getStep(taken); step.Delay > 0 || step.IsScheduled() && !taken.queue.isScheduled {
 			s.scheduleEntry(taken, step.Delay)
 			continue
 		}
@@ -109,7 +111,7 @@ func (s *Spool) replayFile(ctx context.Context, taken *entry, deliver Deliverer)
 		taken.requestSize, taken.isDelivered = len(request), nil
 	}
 	lastPass := taken.pass
-	if step.Header == "" {
+	if !step.IsScheduled() {
 		lastPass = agentapi.ReplayPassCount
 	}
 	d := delivery{request: request, isDelivered: taken.isDelivered}

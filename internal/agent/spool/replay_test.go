@@ -149,3 +149,14 @@ func TestFailingDiskLeavesAllOrNoneOfARefusedRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestPostponedFileStaysAndDoesNotBlockItsService(t *testing.T) {
+	runWithSpool(t, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.addSpans("a/1"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		f.Replay(ctx, func(context.Context, []byte, string) (ReplayOutcome, error) { return Postponed, nil })
+		require.False(t, f.IsBlocked("a"))
+		require.Equal(t, []string{"a/1"}, f.replayFor(2*retryDelay, ""))
+	})
+}

@@ -160,7 +160,8 @@ func (c *fakeCluster) dial(_ context.Context, address, _ string) (Session, error
 	if node == nil {
 		node = &fakeNode{isSilent: true}
 	}
-	session := &fakeSession{fakeCluster: c, node: node, credentialsVersion: c.credentialsVersion, closed: make(chan struct{})}
+	session := &fakeSession{fakeCluster: c, node: node, closed: make(chan struct{})}
+	session.credentialsVersion = c.credentialsVersion
 	c.sessions = append(c.sessions, session)
 	return session, nil
 }

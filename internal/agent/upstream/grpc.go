@@ -42,7 +42,7 @@ const limitMarker = `" is limited: `
 // GRPCConfig configures the sessions of one agent.
 type GRPCConfig struct {
 	Network host.Network
-	// The files of Credentials are read for each connection, and again while it lasts, so that a rotation needs no restart.
+	// The files of Credentials are read for each connection and while it lasts, so that a rotation needs no restart.
 	Credentials credential.ClientFlags
 	Zone        string
 	// Encoder learns whether the cluster takes frames.

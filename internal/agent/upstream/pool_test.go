@@ -7,8 +7,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"flowdedup/internal/ingest/agentapi"
 )
 
 // runWithPool runs test in virtual time, with two nodes in each of three zones.
@@ -345,6 +349,16 @@ func TestAgentReconnectsAtOnceWhenItsLoadBalancerEndsTheConnections(t *testing.T
 				require.Less(t, latency, 200*time.Millisecond)
 				time.Sleep(interval)
 			}
+			// The first dials fail too.
+			for range 10 {
+				c.withNodes(func(node *fakeNode) { node.isDown = true })
+				c.closeSessions(c.nodes[0])
+				time.Sleep(100 * time.Millisecond)
+				c.withNodes(func(node *fakeNode) { node.isDown = false })
+				_, latency := c.deliver()
+				require.Less(t, latency, 1500*time.Millisecond)
+				time.Sleep(interval)
+			}
 		})
 	}
 }
@@ -362,4 +376,16 @@ func TestAgentUsesRenewedCredentialsWithinFourMinutes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPostponedReplayNeitherDelaysNorMovesOtherRequests(t *testing.T) {
+	runWithPool(t, func(t *testing.T, c *fakeCluster) {
+		failure, _ := status.New(codes.Unavailable, agentapi.PostponementMessage).
+			WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(time.Second)})
+		primary := c.getNode(primarySlot)
+		c.withNodes(func(node *fakeNode) { node.results = []Result{classifyFailure(failure), {}} }, primary)
+		require.Equal(t, Postponed, c.pool.Deliver(t.Context(), Request{}).Outcome)
+		_, latency := c.deliver()
+		require.Equal(t, []any{40 * time.Millisecond, 2}, []any{latency, c.countExports(primary)})
+	})
 }

@@ -75,8 +75,8 @@ func (s *slot) run(ctx context.Context) {
 	}
 }
 
-// searchUntilDisconnection dials better targets until the agent loses its last connection. That ends a dial or a pause in
-// progress, which may be long because no request was waiting for it.
+// searchUntilDisconnection dials better targets until the agent loses its last connection. That ends a dial or a pause
+// in progress, which may be long because no request was waiting for it.
 func (s *slot) searchUntilDisconnection(ctx context.Context) {
 	searchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -115,9 +115,9 @@ func (s *slot) searchUntilDisconnection(ctx context.Context) {
 func (s *slot) waitForFirstPrimary(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.pool.mutex.Lock()
-		isConnected, changed := s.pool.findConnection() != nil, s.pool.changed.WatchNext()
+		hasConnected, changed := s.pool.findConnection() != nil || s.pool.lastTarget != target{}, s.pool.changed.WatchNext()
 		s.pool.mutex.Unlock()
-		if isConnected {
+		if hasConnected {
 			break
 		}
 		_ = notify.Wait(ctx, changed)
@@ -148,7 +148,8 @@ func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.
 		if current == nil && s.prefersEndpoints && candidate.isLearned {
 			rank = max(rank, unusableRank)
 		}
-		if rank >= bestRank || current != nil && current.excludesTarget(candidate) {
+		if rank >= bestRank || candidate.isLearned && s.keepsToEndpoints() ||
+			current != nil && current.excludesTarget(candidate) {
 			continue
 		}
 		if remaining := time.Until(history.failedAt.Add(min(history.backoff, maxBackoff))); remaining > 0 {
@@ -164,6 +165,12 @@ func (s *slot) chooseTarget(ctx context.Context) (best *target, retryDelay time.
 		return nil, retryDelay, changed
 	}
 	return best, retryDelay, changed
+}
+
+// keepsToEndpoints is true for one slot while the agent has lost its connections to an endpoint. Otherwise one failed
+// dial of a load balancer could leave both slots waiting for unreachable nodes. It requires Pool.mutex.
+func (s *slot) keepsToEndpoints() bool {
+	return s.index == primarySlot && s.pool.findConnection() == nil && !s.pool.lastTarget.isLearned
 }
 
 func (s *slot) getSearchDelay() (delay time.Duration, changed <-chan struct{}) {

@@ -34,7 +34,7 @@ const (
 	LimitedHeader = "flowdedup-limited"
 	// ErrorHeader says why the node has refused definitions of a frame, whose spans it has saved nevertheless.
 	ErrorHeader = "flowdedup-error"
-	// ReplayHeader marks a request that an agent sends by the schedule of a Replay.
+	// ReplayHeader marks a request from an agent's spool that new spans precede.
 	ReplayHeader = "flowdedup-replay"
 	// SpooledHeader is "true" if an agent has acknowledged the request from its spool.
 	SpooledHeader = "flowdedup-spooled"

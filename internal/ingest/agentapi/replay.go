@@ -31,6 +31,8 @@ const (
 	ReplayInStep = "in-step"
 	// ReplayTorn means that the request is from an end of the outage, or behind its due time.
 	ReplayTorn = "torn"
+	// ReplayBacklog means that the request has no schedule, and is over a window old.
+	ReplayBacklog = "backlog"
 )
 
 // PostponementMessage is the message of the refusal of a request with ReplayHeader that would have had to wait.
@@ -81,15 +83,21 @@ func (r Replay) isActive(now model.Time) bool { return now < r.Start.Add(2*r.get
 
 // ReplayStep tells an agent when and how to send one pass of a spooled request.
 type ReplayStep struct {
-	// Header is the value of ReplayHeader. It is empty if the request has no schedule, so that all of it is due.
+	// Header is the value of ReplayHeader, or empty for a request that can still join its traces' windows.
 	Header string
 	// Delay is the time until the pass is due, or zero.
 	Delay time.Duration
 }
 
+// IsScheduled is false if all passes of the request are due.
+func (s ReplayStep) IsScheduled() bool { return s.Header == ReplayInStep || s.Header == ReplayTorn }
+
 // GetStep returns the step at now for a request that an agent has received at receivedAt.
 func (r Replay) GetStep(receivedAt model.Time, pass int, now model.Time, window time.Duration) ReplayStep {
 	if !r.Outage.Contains(receivedAt) || !r.isActive(now) {
+		if now.Sub(receivedAt) > window {
+			return ReplayStep{Header: ReplayBacklog}
+		}
 		return ReplayStep{}
 	}
 	offset := receivedAt.Sub(r.Outage.From)

@@ -79,3 +79,10 @@ func TestScheduleCoversTheLatestLongOutageSinceTheFormerIncarnation(t *testing.T
 	}
 	require.Zero(t, getReplay(buildStateWithGaps(getRange(0, 3000)), getRange(0, 2990).To))
 }
+
+func TestNewSpansPrecedeEveryRequestThatIsOverAWindowOld(t *testing.T) {
+	for age, expected := range map[time.Duration]string{testWindow: "", testWindow + time.Second: ReplayBacklog} {
+		step := Replay{}.GetStep(testOutageStart, 0, testOutageStart.Add(age), testWindow)
+		require.Equal(t, ReplayStep{Header: expected}, step)
+	}
+}
