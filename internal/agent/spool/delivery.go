@@ -41,7 +41,8 @@ func (d *delivery) listPieces(lastPass int) (pieces [][]int, err error) {
 	return pieces, spans.GetError()
 }
 
-// deliverPieces stops at the first piece that is Deferred or Postponed. It halves one that has Failed, down to single spans.
+// deliverPieces stops at the first piece that is Deferred or Postponed. It halves one that has Failed, down to single
+// spans.
 func (d *delivery) deliverPieces(pieces [][]int, deliver func([]byte) (ReplayOutcome, error)) (total ReplayOutcome) {
 	for len(pieces) > 0 {
 		piece, start := pieces[0], time.Now()

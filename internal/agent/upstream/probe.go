@@ -38,7 +38,7 @@ func (c *connection) probe(ctx context.Context, timeout time.Duration) error {
 	if topology.IsAvailable {
 		c.pool.acceptedAt = max(c.pool.acceptedAt, topology.Time)
 	}
-	c.isLeaving, c.isExpired = c.needsMove, time.Since(c.createdAt) > c.getMaxAge() || c.hasOldCredentials
+	c.isLeaving, c.isExpired = c.needsMove, time.Since(c.createdAt) > c.maxAge || c.hasOldCredentials
 	c.needsMove = false
 	c.minRoundTrip = min(c.minRoundTrip, roundTrip)
 	if len(topology.Nodes) > 0 {
@@ -71,6 +71,7 @@ func (c *connection) monitor(ctx context.Context) {
 		case !isRequested:
 			c.returnToZone()
 		}
+		c.endLikeVersion5Node()
 	}
 }
 

@@ -18,12 +18,15 @@ const version5AttemptTimeout = maxArrivalDelay / 2
 // connections after that time, so the agents would otherwise gather on the upgraded ones.
 const version5ConnectionAge = 3 * time.Minute
 
-// getMaxAge requires Pool.mutex.
-func (c *connection) getMaxAge() time.Duration {
-	if c.topology.Window != 0 && c.topology.FrameVersion == 0 {
-		return time.Duration(c.maxAge.Seconds() / maxConnectionAge.Seconds() * float64(version5ConnectionAge))
+// endLikeVersion5Node follows each probe.
+func (c *connection) endLikeVersion5Node() {
+	c.pool.mutex.Lock()
+	isUpgrading := c.topology.Window != 0 && c.topology.FrameVersion == 0
+	c.pool.mutex.Unlock()
+	if isUpgrading && time.Since(c.createdAt).Seconds()/version5ConnectionAge.Seconds() >
+		c.maxAge.Seconds()/maxConnectionAge.Seconds() {
+		c.retire(errEnded)
 	}
-	return c.maxAge
 }
 
 // probeWithExport probes a node of format version 5 with an empty request, which passes its admission.
