@@ -15,7 +15,7 @@ import (
 type TextReplacer struct {
 	// MinSize is the size in bytes of the shortest text that Replace can change.
 	MinSize int
-	// Replace returns a new slice of the size of text, or nil to keep text. It receives each key, string and bytes value,
+	// Replace returns a new slice, or nil to keep text. It receives each key, string and bytes value,
 	// each unknown field that is not a number, and the decimal form of each numeric attribute value, which becomes a
 	// string if it is replaced. It does not receive trace IDs, span IDs and times.
 	Replace func(text []byte) []byte
@@ -107,14 +107,14 @@ func (w *replacementWalker) visitMessage(message wire.MessageType, data []byte, 
 		switch field := message.FindField(reader.Tag >> 3); {
 		case field == nil:
 			if wireType == protowire.BytesType || wireType == protowire.StartGroupType {
-				w.visitText("unknown", reader.GetValue(), offset+reader.Start)
+				w.visitText("unknown", &reader, fieldStart, offset)
 			}
 		case wireType != field.Kind.GetWireType():
 			w.isInvalid = true
 		case field.Kind == wire.MessageKind:
 			w.visitMessageField(field.Message, &reader, fieldStart, offset, depth)
 		case field.Kind == wire.StringKind || field.Kind == wire.BytesKind:
-			w.visitText(field.Name, reader.GetValue(), offset+reader.Start)
+			w.visitText(field.Name, &reader, fieldStart, offset)
 		case field.Kind == wire.Int64Kind || field.Kind == wire.DoubleKind:
 			w.visitNumber(field.Kind, reader.GetValue(), offset+fieldStart, offset+reader.End)
 		}
@@ -170,12 +170,24 @@ func (w *replacementWalker) isUnchangedAttribute(attribute []byte) bool {
 	return w.replaceNumber(wire.Int64Kind, value[1:]) == nil
 }
 
-func (w *replacementWalker) visitText(fieldName string, text []byte, offset int) {
-	if replacement := w.replaceText(text); replacement != nil {
-		w.skipRange(offset, offset+len(text))
+// visitText visits the current field of reader, whose tag is at fieldStart.
+func (w *replacementWalker) visitText(fieldName string, reader *wire.FieldReader, fieldStart, offset int) {
+	text := reader.GetValue()
+	replacement := w.replaceText(text)
+	switch {
+	case replacement == nil:
+		return
+	case protowire.Type(reader.Tag&7) == protowire.StartGroupType:
+		// The replacement can break the fields inside a group, so the group is omitted.
+		w.skipRange(offset+fieldStart, offset+reader.End)
+	case len(replacement) == len(text):
+		w.skipRange(offset+reader.Start, offset+reader.End)
 		w.output = append(w.output, replacement...)
-		w.reportReplacement(fieldName)
+	default:
+		w.skipRange(offset+fieldStart, offset+reader.End)
+		w.output = protowire.AppendBytes(protowire.AppendVarint(w.output, reader.Tag), replacement)
 	}
+	w.reportReplacement(fieldName)
 }
 
 // visitNumber visits the field request[start:end] of an AnyValue.

@@ -62,9 +62,7 @@ func (c *maskingCheck) checkRequest(t *testing.T, request []byte) {
 	}
 	masked, err := c.reference.MaskRequest(received.request)
 	require.NoError(t, err)
-	again, err := c.reference.MaskRequest(expected)
-	require.NoError(t, err)
-	require.Equal(t, bytes.Equal(again, expected), bytes.Equal(masked, received.request))
+	require.Equal(t, received.request, masked)
 }
 
 const testCard = "4111111111111111"
@@ -74,11 +72,12 @@ func drawPattern(random *rand.Rand) string {
 	pieces := []string{
 		"4NNN", "NNNN", "NNN", "N", "XXXX", "X", "XX", "4111", "11", "4NNNNNNNNNNNN", "4NNNNNNNNNNNNNNN", "NNNNNNNNNNNN",
 		testCard, "411111111111", " ", "-", ".", "_", "+", "%20", "%2B", "%2X", "%XX", "%2520", "\u00a0", "\u2013", " - ",
+		`\x2X`, `\u00XX`, "%XX2B", `\n`, ",", "\uff11", "%3N", "\x10", "16",
 		"/", "id=", "d", "D", "^", "#", "0x", `\u`, "XXXXXXXX-XXXX-XXXX-XXXX-",
 	}
 	var pattern strings.Builder
 	if random.IntN(2) == 0 {
-		separator := pieces[14+random.IntN(13)]
+		separator := pieces[14+random.IntN(19)]
 		pattern.WriteString(pieces[random.IntN(len(pieces))] + "4NNN")
 		for range 3 {
 			pattern.WriteString(separator + pieces[[]int{1, 1, 2, 4, 7}[random.IntN(5)]])

@@ -3,129 +3,132 @@ package mask
 import "bytes"
 
 const (
-	// From minLongIDLength on, which is 96 bits, a hexadecimal ID may be part of a longer word.
+	// A hexadecimal word is an ID from minIDLength on. From minLongIDLength on, which is 96 bits, it may be part of a
+	// longer word.
+	minIDLength     = 8
 	minLongIDLength = 24
 	uuidLayout      = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"
-	// minTrackSuffixLength is the length of the expiry date and the service code in a magnetic stripe's second track.
-	minTrackSuffixLength = 7
+	// The lengths of an IBAN exclude its spaces.
+	minIBANLength, maxIBANLength = 15, 34
 )
 
-// isOtherNumber reports whether the text around the digits of text[start:end] shows that they are no card number.
+// isOtherNumber reports whether the symbols around the digits of text[start:end] show that they are no card number.
 func isOtherNumber(text []byte, start, end int) bool {
-	if isTrackData(text, start, end) {
+	if isFirstTrack(text, start, end) || isSecondTrack(text, start, end) {
 		return false
 	}
 	lastGroupStart := end
 	for lastGroupStart > start && isDigit(text[lastGroupStart-1]) {
 		lastGroupStart--
 	}
-	return followsDecimalPoint(text, start) || isInsideUUID(text, start) ||
-		isInsideHexID(text, start, skipDigits(text, start)) || isInsideHexID(text, lastGroupStart, end)
+	return followsDecimalPoint(text, start) || isInsideHexID(text, start, skipDigits(text, start)) ||
+		isInsideHexID(text, lastGroupStart, end) || isInsideUUID(text, start) || isInsideIBAN(text, start, end)
 }
 
-// isTrackData recognizes the tracks of ISO/IEC 7813, B<number>^ and <number>D<expiry>, which resemble hexadecimal IDs.
-func isTrackData(text []byte, start, end int) bool {
-	if end == len(text) {
-		return false
-	}
-	if text[end] == '^' {
-		return true
-	}
-	suffixEnd := skipDigits(text, end+1)
-	isHexAfter := suffixEnd+1 < len(text) && isHexDigit(text[suffixEnd]) && isHexDigit(text[suffixEnd+1])
-	isHexBefore := start > 0 && isHexDigit(text[start-1]) && !followsEscape(text, start)
-	return text[end]|0x20 == 'd' && suffixEnd-end > minTrackSuffixLength && !isHexBefore && !isHexAfter
-}
+// isUnixTime recognizes a time in nanoseconds, whose first two digits would otherwise pass for a length.
+func isUnixTime(digits []byte) bool { return len(digits) == 19 && digits[0] == '1' }
 
-// followsDecimalPoint is false after a version, an address or another card number, such as "v1." or "10.0.0.1.".
+// followsDecimalPoint is false after an address or a version, such as "10.0.0.1." or "v1.".
 func followsDecimalPoint(text []byte, start int) bool {
-	if start < 2 || text[start-1] != '.' {
+	if start < 2 || text[start-1] != '.' || !isDigit(text[start-2]) {
 		return false
 	}
-	integerStart := start - 1
+	integerStart := start - 2
 	for integerStart > 0 && isDigit(text[integerStart-1]) {
 		integerStart--
 	}
-	integer := text[integerStart : start-1]
-	if len(integer) == 0 || isCardNumber(integer) {
-		return false
-	}
-	if integerStart == 0 || followsEscape(text, integerStart) {
-		return true
-	}
-	previous := text[integerStart-1]
-	return !isLetter(previous) && previous != '_' && previous != '.'
+	previous, beforePrevious := getSymbol(text, integerStart-1), getSymbol(text, integerStart-2)
+	isAddress := previous == '.' && isDigit(beforePrevious)
+	isVersion := previous|0x20 == 'v' && !isLetter(beforePrevious)
+	return !isAddress && !isVersion
 }
 
 func isInsideUUID(text []byte, index int) bool {
 	for start := max(0, index-len(uuidLayout)+1); start <= index && start+len(uuidLayout) <= len(text); start++ {
-		if matchesLayout(text[start:], uuidLayout) {
+		if text[start+8] == '-' && matchesLayout(text[start:], uuidLayout) {
 			return true
 		}
 	}
 	return false
 }
 
-// isInsideHexID reports whether hexadecimal letters extend the group text[start:end] to an ID. The abbreviations "cc"
-// and "acc" before a number do not.
+// isInsideHexID reports whether hexadecimal letters extend the group text[start:end] to an ID.
 func isInsideHexID(text []byte, start, end int) bool {
 	first, last := start, end
-	for first > 0 && start-first < minLongIDLength && isHexDigit(text[first-1]) && !followsEscape(text, first) {
+	for start-first < minLongIDLength && isHexDigit(getSymbol(text, first-1)) {
 		first--
 	}
-	for last < len(text) && last-end < minLongIDLength && isHexDigit(text[last]) {
+	for last-end < minLongIDLength && isHexDigit(getSymbol(text, last)) {
 		last++
 	}
-	if last-first >= minLongIDLength {
-		return true
-	}
-	startsWord := first == 0 || !isLetter(text[first-1]) || followsEscape(text, first) ||
-		bytes.HasSuffix(text[:first], []byte("0x"))
-	endsWord := last == len(text) || !isLetter(text[last])
-	prefix := text[first:start]
-	isBareNumber := len(prefix) == 0 || bytes.EqualFold(prefix, []byte("cc")) || bytes.EqualFold(prefix, []byte("acc"))
-	return startsWord && endsWord && (!isBareNumber || last > end)
+	startsWord := !isLetter(getSymbol(text, first-1)) || bytes.HasSuffix(text[:first], []byte("0x"))
+	isWord := startsWord && !isLetter(getSymbol(text, last))
+	return skipDigits(text[:last], first) < last &&
+		(last-first >= minLongIDLength || isWord && last-first >= minIDLength)
 }
 
-// escapeLayouts lists the escape sequences of URLs and string literals that can end in a hexadecimal digit. A layout
-// precedes its prefixes.
-var escapeLayouts = [...]string{`%25xx`, `%xx`, `\uxxxx`, `\Xxx`, `\x`}
-
-// followsEscape reports whether an escape sequence ends at index.
-func followsEscape(text []byte, index int) bool {
-	for _, layout := range escapeLayouts {
-		if index >= len(layout) && matchesLayout(text[index-len(layout):], layout) {
-			return true
-		}
-	}
-	return false
-}
-
-// findEscapeEnds returns the end of an escape sequence of each layout that contains text[index], and otherwise 0.
-func findEscapeEnds(text []byte, index int) (ends [len(escapeLayouts)]int) {
-	for start := max(0, index-len(`\uxxx`)); start < index; start++ {
-		if text[start] != '%' && text[start] != '\\' {
+// isInsideIBAN reports whether text[start:end] is in an account number with valid check digits (ISO 13616). If the
+// digits directly follow the country, only a length before a card number is in doubt.
+func isInsideIBAN(text []byte, start, end int) bool {
+	for first := start - 2; first >= max(0, start-maxIBANLength); first-- {
+		if !matchesLayout(text[first:], "AA00") || isLetter(getSymbol(text, first-1)) ||
+			first == start-2 && isCardNumber(text[start:end]) {
 			continue
 		}
-		for layoutIndex, layout := range escapeLayouts {
-			if start+len(layout) <= len(text) && matchesLayout(text[start:], layout) {
-				ends[layoutIndex] = start + len(layout)
+		remainder, length := 0, 4
+		for index := first + 4; length < maxIBANLength; index++ {
+			if length%4 == 0 && isAlphanumeric(getSymbol(text, index+1)) &&
+				separatorKinds[text[index]&^escapedFlag] == spaceSeparator {
+				index++
+			}
+			if !isAlphanumeric(getSymbol(text, index)) {
+				break
+			}
+			remainder, length = extendRemainder(remainder, text[index:index+1]), length+1
+			if index+1 >= end && length >= minIBANLength && !isAlphanumeric(getSymbol(text, index+1)) &&
+				extendRemainder(remainder, text[first:first+4]) == 1 {
+				return true
 			}
 		}
 	}
-	return ends
+	return false
 }
 
-// matchesLayout compares the start of text, which is at least as long, with layout. In a layout, x stands for a
-// hexadecimal digit and X for the letter x.
+// extendRemainder appends characters to a number modulo 97. The letters count as 10 to 35.
+func extendRemainder(remainder int, characters []byte) int {
+	for _, character := range characters {
+		if isDigit(character) {
+			remainder = (remainder*10 + int(character-'0')) % 97
+		} else {
+			remainder = (remainder*100 + 10 + int(character|0x20-'a')) % 97
+		}
+	}
+	return remainder
+}
+
+// getSymbol returns 0 outside text.
+func getSymbol(text []byte, index int) byte {
+	if index < 0 || index >= len(text) {
+		return 0
+	}
+	return text[index]
+}
+
+// matchesLayout compares the start of text with layout, in which 0 stands for a digit, x for a hexadecimal digit and A
+// for a capital letter.
 func matchesLayout(text []byte, layout string) bool {
+	if len(text) < len(layout) {
+		return false
+	}
 	for index := range len(layout) {
 		isMatch := text[index] == layout[index]
 		switch layout[index] {
+		case '0':
+			isMatch = isDigit(text[index])
 		case 'x':
 			isMatch = isHexDigit(text[index])
-		case 'X':
-			isMatch = text[index] == 'x'
+		case 'A':
+			isMatch = text[index]-'A' < 26
 		}
 		if !isMatch {
 			return false
@@ -137,3 +140,5 @@ func matchesLayout(text []byte, layout string) bool {
 func isLetter(character byte) bool { return (character|0x20)-'a' < 26 }
 
 func isHexDigit(character byte) bool { return isDigit(character) || (character|0x20)-'a' < 6 }
+
+func isAlphanumeric(character byte) bool { return isDigit(character) || isLetter(character) }

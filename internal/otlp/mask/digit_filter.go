@@ -80,24 +80,27 @@ type digitSequence struct {
 	// The variable digits are in template.Values.Packed[start:end].
 	start, end                   int
 	constantCount, variableCount int
-	// hasVariableEscape is true if a variable digit may be the letter of a separator such as %2B.
+	// hasVariableEscape is true if a variable digit may be in an escape, whose end is then unknown.
 	hasVariableEscape bool
 }
 
+// addField is hasLongSequence for all values of the variable digits.
 func (f *digitFilter) addField(field []byte, packedEnds []uint8) {
 	var sequence digitSequence
+	escapeEnd := 0
 	for index, character := range field {
-		mayEndEscape := index >= 2 && field[index-2] == '%'
 		switch end := int(packedEnds[index]); {
 		case end != 0:
 			if sequence.variableCount == 0 {
 				sequence.start = end - 1
 			}
 			sequence.end, sequence.variableCount = end, sequence.variableCount+1
-			sequence.hasVariableEscape = sequence.hasVariableEscape || mayEndEscape
-		case isDigit(character):
+			sequence.hasVariableEscape = sequence.hasVariableEscape || index < escapeEnd
+		case byteClasses[character] == digitByte:
 			sequence.constantCount++
-		case !mayEndEscape && !mayBeInSeparator(character):
+		case byteClasses[character] == escapeByte:
+			escapeEnd = index + measureEscapeBound(field[index:])
+		case byteClasses[character] == otherByte && index >= escapeEnd && !sequence.hasVariableEscape:
 			f.addSequence(sequence)
 			sequence = digitSequence{}
 		}
@@ -117,9 +120,4 @@ func (f *digitFilter) addSequence(sequence digitSequence) {
 		}
 		f.wordCount = max(f.wordCount, uint8((sequence.end+7)/8))
 	}
-}
-
-// mayBeInSeparator is true for each byte of a separator, apart from the digits and letters of an escape sequence.
-func mayBeInSeparator(character byte) bool {
-	return character == '.' || character == '%' || character >= 0x80 || measureSeparator([]byte{character}) > 0
 }

@@ -1,8 +1,9 @@
 // Package mask replaces the digits of payment card numbers in OTLP requests with asterisks.
 //
-// A card number is 13 to 19 digits that start with an issuer's prefix and pass the Luhn check. The digits are one whole
-// run, or consecutive whole runs with separators between them. Digits inside a hexadecimal ID or a UUID, or after a
-// decimal point, are no card number. The time is linear in the size of the request.
+// A card number is 13 to 19 digits with an issuer's prefix and length that pass the Luhn check. The digits are one
+// whole run, whole runs in a grouping of cards, or follow their own length or an escape. Digits inside a hexadecimal
+// ID, a UUID or an IBAN, or after a decimal point, are no card number. The rule applies to characters of any script,
+// escaped or not. It is idempotent, and its time is linear in the size of the request.
 package mask
 
 import (

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/ptrace"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/wire"
@@ -71,6 +72,21 @@ func TestEveryFieldExceptIDsAndTimesIsMasked(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, buildRequest(t, maskedCard, maskedCard, "-"+maskedCard), masked)
 	assert.Equal(t, original, request)
+}
+
+func TestMaskedTextCanBeShorter(t *testing.T) {
+	masked, err := New(Config{}).MaskRequest(buildRequest(t, strings.Repeat("\uff14\uff12", 8), 1, 1.5))
+	require.NoError(t, err)
+	assert.Equal(t, buildRequest(t, maskedCard, 1, 1.5), masked)
+}
+
+func TestUnknownGroupWithACardNumberIsOmitted(t *testing.T) {
+	group := protowire.AppendGroup(protowire.AppendTag(nil, 99, protowire.StartGroupType), 99,
+		otlptest.EncodeString(1, strings.Repeat("\u0664\u0662", 8)))
+	name := otlptest.EncodeString(5, "pay")
+	masked, err := New(Config{}).MaskRequest(otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, group, name)))
+	require.NoError(t, err)
+	assert.Equal(t, otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, name)), masked)
 }
 
 func TestRequestWithoutACardNumberIsNotCopied(t *testing.T) {
