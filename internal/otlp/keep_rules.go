@@ -54,7 +54,7 @@ func compileKeepRules(rules *model.EpochRules) (*compiledKeepRules, error) {
 			continue
 		}
 		var err error
-		parsed[slot], err = filter.Parse(text)
+		parsed[slot], err = filter.ParseStored(text)
 		if err != nil {
 			return nil, fmt.Errorf("the keep rule in slot %d: %w", slot, err)
 		}

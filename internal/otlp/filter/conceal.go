@@ -78,7 +78,7 @@ func Conceal(text string) (string, error) {
 
 // ParseConcealed parses a result of Conceal.
 func ParseConcealed(text string) (*Filter, error) {
-	return (&parser{text: text, acceptsHashes: true}).parseFilter(len(text))
+	return (&parser{text: text, acceptsHashes: true, isStored: true}).parseFilter(len(text))
 }
 
 // OmitHashes returns a result of Conceal with a question mark for each hash, against which a guess could be tested.

@@ -53,10 +53,17 @@ type parser struct {
 	// literals has the right side of each of comparisons.
 	literals      []token
 	acceptsHashes bool
+	// isStored permits && after || without parentheses, where && binds more tightly. Tempo applies both left to right.
+	isStored bool
 }
 
 // Parse returns a *SyntaxError for an invalid filter.
 func Parse(text string) (*Filter, error) { return (&parser{text: text}).parseFilter(maxTextSize) }
+
+// ParseStored is Parse for the filter of an existing keep rule, which any release may have accepted.
+func ParseStored(text string) (*Filter, error) {
+	return (&parser{text: text, isStored: true}).parseFilter(maxTextSize)
+}
 
 func (p *parser) parseFilter(maxSize int) (*Filter, error) {
 	if len(p.text) > maxSize {
@@ -111,7 +118,7 @@ func (p *parser) newMismatch(expected string) error {
 }
 
 func (p *parser) parseEnclosed(closer string) (node, error) {
-	result, err := p.parseOperands(true)
+	result, err := p.parseOperands(true, false)
 	if err == nil && !p.acceptToken(closer) {
 		err = p.newMismatch(fmt.Sprintf(`"&&", "||" or %q`, closer))
 	}
@@ -119,7 +126,7 @@ func (p *parser) parseEnclosed(closer string) (node, error) {
 }
 
 // parseOperands parses a disjunction of conjunctions, or a conjunction of comparisons and parentheses.
-func (p *parser) parseOperands(isDisjunction bool) (node, error) {
+func (p *parser) parseOperands(isDisjunction, followsOr bool) (node, error) {
 	result, separator := node{isDisjunction: isDisjunction}, "&&"
 	if isDisjunction {
 		separator = "||"
@@ -129,7 +136,7 @@ func (p *parser) parseOperands(isDisjunction bool) (node, error) {
 		var err error
 		switch {
 		case isDisjunction:
-			operand, err = p.parseOperands(false)
+			operand, err = p.parseOperands(false, !isFirst)
 		case p.acceptToken("("):
 			operand, err = p.parseEnclosed(")")
 		default:
@@ -138,6 +145,9 @@ func (p *parser) parseOperands(isDisjunction bool) (node, error) {
 		}
 		if err != nil {
 			return node{}, err
+		}
+		if followsOr && p.current.text == "&&" && !p.isStored {
+			return node{}, p.newError(`"&&" after "||" needs parentheses: write (a || b) && c, or a || (b && c)`)
 		}
 		result.addOperand(operand)
 	}

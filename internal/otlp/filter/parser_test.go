@@ -24,6 +24,8 @@ var invalidFilters = map[string]string{
 	`{ status = error`:                   `column 17: expected "&&", "||" or "}", found the end of the filter`,
 	`{ (status = error }`:                `expected "&&", "||" or ")", found "}"`,
 	`{ status = error and kind = ok }`:   `found "and"`,
+	`{ .a = 1 || .b = 1 && .c = 1 }`:     `column 20: "&&" after "||" needs parentheses`,
+	`{ (.a = 1 || (.b = 1) && .c = 1) }`: `"&&" after "||" needs parentheses`,
 	`{ status = error && }`:              `or an attribute with a scope`,
 	`{ name = "é" } | count() > 2`:       `column 16: the pipeline operator "|" is not supported`,
 	`{} >> {}`:                           `the structural operator ">>" is not supported`,
@@ -69,6 +71,17 @@ func TestErrorNamesConstruct(t *testing.T) {
 		_, err := filter.Parse(text)
 		require.ErrorContains(t, err, expected, text)
 	}
+}
+
+func TestStoredFilterKeepsItsPrecedence(t *testing.T) {
+	const text = `{ .a = 1 || .b = 1 && .c = 1 }`
+	for _, parse := range []func(string) (*filter.Filter, error){filter.ParseStored, filter.ParseConcealed} {
+		parsed, err := parse(text)
+		require.NoError(t, err)
+		require.Equal(t, parseValid(t, `{ .a = 1 || (.b = 1 && .c = 1) }`), parsed)
+	}
+	_, err := filter.Conceal(text)
+	require.ErrorContains(t, err, "needs parentheses")
 }
 
 func TestMayMatchAsksForEqualities(t *testing.T) {

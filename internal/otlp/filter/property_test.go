@@ -175,7 +175,7 @@ func (g generator) drawExpression(depth int) (string, predicate) {
 			return left(r, s) && right(r, s)
 		}
 	}
-	return "(" + leftText + " || " + rightText + ")", func(r *resourcepb.Resource, s *tracepb.Span) bool {
+	return "(" + leftText + " || (" + rightText + "))", func(r *resourcepb.Resource, s *tracepb.Span) bool {
 		return left(r, s) || right(r, s)
 	}
 }

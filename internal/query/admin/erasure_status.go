@@ -156,7 +156,7 @@ func listFilterRemainders(current *state.State, erasure *model.Erasure, tagKeys 
 		remainders = append(remainders, fmt.Sprintf("A value of %s itself, because it is a name or a tag of shapes.", where))
 	}
 	for _, rule := range current.KeepRules.ListRules() {
-		if parsed, err := filter.Parse(rule.Filter); err == nil && concealed.SharesValue(parsed) {
+		if parsed, err := filter.ParseStored(rule.Filter); err == nil && concealed.SharesValue(parsed) {
 			remainders = append(remainders,
 				fmt.Sprintf("A value of %s itself, because the filter of the keep rule %s has it.", where, rule.Name))
 		}
