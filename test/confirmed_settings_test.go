@@ -47,3 +47,32 @@ func TestConfirmedChangeIsInTheClusterRecordOfEveryMember(t *testing.T) {
 		requireInRecords(func(r *bootstrap.StoredRecord) bool { return len(r.Overrides.ServiceLimits) == 1 })
 	})
 }
+
+func TestNodeWithoutTheMetadataMasksOrRefusesOnceTheChangeHasReturned(t *testing.T) {
+	t.Parallel()
+	// After the longer time the node is down, and still has its lease.
+	for _, partitionDuration := range []time.Duration{0, 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := simcluster.New(t, model.Settings{Window: 2 * time.Second, Bucket: time.Hour, PartitionCount: 8, ShardCount: 2})
+			c.StartNodes()
+			for _, name := range []string{"d", "e", "f", "g", "h", "i"} {
+				c.AddNode(name)
+			}
+			c.WaitUntilReady()
+			time.Sleep(20 * time.Second)
+			for _, machine := range c.Machines[3:] {
+				for _, founder := range c.Machines[:3] {
+					c.World.Partition(machine, founder)
+				}
+			}
+			time.Sleep(partitionDuration)
+			_, err := c.Client.ChangeConfig(t.Context(), api.ConfigChange{Mask: new(api.MaskCardNumbers)})
+			require.NoError(t, err)
+			for index := 3; index < len(c.Machines); index++ {
+				_, err := c.TrySendSpansTo(index, harness.Span{Trace: harness.NewTraceID(index), Name: "4111111111111111"})
+				require.ErrorContains(t, err, "connection refused", c.Machines[index])
+			}
+			c.World.Heal()
+		})
+	}
+}

@@ -47,7 +47,10 @@ func (e *export) queueScan() {
 // RunScan implements priority.Scan. A Forwarder blocks it, and so requires a nil Gate.
 func (e *export) RunScan() {
 	receiver := e.receiver
-	err := e.submitRequest()
+	err := receiver.checkLease()
+	if err == nil {
+		err = e.submitRequest()
+	}
 	if err == nil && receiver.config.Forwarder == nil {
 		receiver.addToCommit(e)
 		receiver.config.ReadBatcher.EndTask()

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -16,10 +17,22 @@ const listenRetryDelay = time.Second
 
 // Lease is the time in which the cluster learns of a node's refusals. *metadata.Service implements it.
 type Lease interface {
+	HasLease() bool
 	WaitForLease(ctx context.Context) error
 	WaitForLeaseEnd(ctx context.Context) error
 	// IsLeaving is true if the lease has ended for a removal, which waits for HasClosedPorts.
 	IsLeaving() bool
+}
+
+var errNoLease = errors.New("the metadata leader has not renewed this node's lease")
+
+// checkLease refuses a request that a resumed process reads before it has closed its ports. Without a lease, its
+// settings may be old.
+func (r *Receiver) checkLease() error {
+	if lease := r.config.Lease; lease != nil && !lease.HasLease() && !lease.IsLeaving() {
+		return &requestError{refused, errNoLease}
+	}
+	return nil
 }
 
 // HasClosedPorts reports whether the lease has ended, and every request with it.

@@ -128,11 +128,12 @@ func (s *server) changeConfig(request *http.Request, output *query.ResponseStrea
 	}
 	if err == nil && hasMasking {
 		err = s.applyMasking(ctx, masking, limits != model.Limits{} || identity != control.IdentityChange{})
+	} else if err == nil {
+		s.distributeState(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	s.distributeState(ctx)
 	return output.AppendJSON(describeConfig(s.config.Metadata.GetState(), s.config.Metadata.GetTime()))
 }
 

@@ -47,5 +47,8 @@ func (s *server) applyMasking(ctx context.Context, change control.MaskingChange,
 	if err != nil {
 		return fmt.Errorf("change the masking: %w", err)
 	}
+	if err := s.enforceState(ctx); err != nil {
+		return fmt.Errorf("the masking was changed, but a node may not apply it yet; repeat the request: %w", err)
+	}
 	return nil
 }
