@@ -101,7 +101,7 @@ func TestConfigCommandChangesSettings(t *testing.T) {
 	require.Subset(t, getAPI[map[string]any](t, node, "/api/v1/config"),
 		map[string]any{"window": "2s", "bucket": "1h0m0s", "lookback": "10s", "name_rules": []any{}})
 
-	config := runJSONInspection[api.Config](t, cluster, "config", "set", "--retention", "2d", "--tag-keys", "")
+	config := runJSONInspection[api.Config](t, cluster, "config", "set", "--retention=2d", "--yes", "--tag-keys", "")
 	require.Equal(t, api.Duration(48*time.Hour), config.Retention)
 	require.Equal(t, config.Retention, getAPI[api.Config](t, cluster.Nodes[2], "/api/v1/config").Retention)
 	require.Equal(t, []string{}, config.GetLatestIdentity().TagKeys)

@@ -221,7 +221,7 @@ func TestErasedValuesLeaveEveryAnswerAndEveryFile(t *testing.T) {
 	waitForRecovery(t, c, load)
 	c.Nodes[2].Kill()
 	runInspection(t, c, "erase", "--where", byFilter.getFilter(), "--yes")
-	runInspection(t, c, "erase", "--trace", harness.NewTraceID(5).String())
+	runInspection(t, c, "erase", "--yes", "--trace", harness.NewTraceID(5).String())
 	e.requireAnswers(arrival)
 	require.Empty(t, runJSONInspection[api.SearchResult](t, c, "search", byFilter.getFilter()).Traces)
 	e.waitForErasures("node-2, which does not answer: start it, or declare it lost and wipe its disk")

@@ -65,7 +65,7 @@ func TestUpgradeRecordsTheOptionsOfEveryNode(t *testing.T) {
 	})
 	(&upgrade{t: t, Cluster: cluster}).migrateCluster()
 	node := cluster.Nodes[1]
-	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=1d")
+	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=1d", "--yes")
 	harness.WaitUntil(t, func(ctx context.Context) error {
 		status, err := node.Client.GetStatus(ctx)
 		if err != nil {

@@ -244,7 +244,7 @@ func TestCommandsAndWebPageUseCredentials(t *testing.T) {
 	send := []string{"send", file, "--endpoint", node.OTLPGRPC, "--tls-ca", directory + "/ingest/ca.crt", "--token-file"}
 	requireCommandFailure(t, "lacks the ingest right", append(send, directory+"/read/token")...)
 	require.Contains(t, harness.RunCommand(t, append(send, directory+"/ingest/token")...), "sent 1 spans")
-	change := []string{"config", "set", "--retention=2d", "--api", node.API, "--credentials"}
+	change := []string{"config", "set", "--retention=2d", "--yes", "--api", node.API, "--credentials"}
 	requireCommandFailure(t, "lacks the admin right", append(change, directory+"/read")...)
 	require.Regexp(t, "retention +(48h|2d)", harness.RunCommand(t, append(change, directory+"/admin")...))
 

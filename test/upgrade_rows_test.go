@@ -68,7 +68,7 @@ func compareRegistryRows(t *testing.T, release harness.Release) {
 		require.Contains(t, c.comparedTables, byte(table), "table %c was never compared", table)
 	}
 
-	harness.RunCommand(t, "config", "set", "--retention=20s", "--api", c.Nodes[1].API)
+	harness.RunCommand(t, "config", "set", "--retention=20s", "--yes", "--api", c.Nodes[1].API)
 	harness.WaitUntil(t, func(ctx context.Context) error {
 		c.requireEqualRows()
 		if _, err := c.Nodes[1].Client.GetTrace(ctx, harness.NewTraceID(-1), nil); err == nil {

@@ -21,6 +21,10 @@ func describeDeletion(ctx context.Context, client *api.Client, retention api.Dur
 	if err != nil {
 		return "", err
 	}
+	current := max(config.Retention, config.EffectiveRetention)
+	if retention >= current {
+		return "", nil
+	}
 	buckets, err := client.ListBuckets(ctx)
 	if err != nil {
 		return "", err
@@ -32,19 +36,16 @@ func describeDeletion(ctx context.Context, client *api.Client, retention api.Dur
 	for _, bucket := range buckets {
 		recordCount += bucket.FlowCount + bucket.IncompleteCount
 	}
-	switch {
-	case len(buckets) > 0:
-		// The bound is not exact, because the cluster's downtime ages no bucket.
-		return fmt.Sprintf("A retention of %v permanently deletes the buckets from %s to %s. Records: up to %d.", retention,
-			api.FormatTime(buckets[0].Start), api.FormatTime(buckets[len(buckets)-1].End), recordCount), nil
-	case retention < config.Retention:
+	if len(buckets) == 0 {
 		return fmt.Sprintf("A retention of %v instead of %v deletes no record now, but all of them earlier.",
-			retention, config.Retention), nil
+			retention, current), nil
 	}
-	return "", nil
+	// The bound is not exact, because the cluster's downtime ages no bucket.
+	return fmt.Sprintf("A retention of %v permanently deletes the buckets from %s to %s. Records: up to %d.", retention,
+		api.FormatTime(buckets[0].Start), api.FormatTime(buckets[len(buckets)-1].End), recordCount), nil
 }
 
-// confirmRetention shows what retention would delete. On a terminal it also asks, unless isConfirmed.
+// confirmRetention shows what retention would delete, and has that confirmed.
 func confirmRetention(ctx context.Context, client *api.Client, retention api.Duration, isConfirmed bool) error {
 	description, err := describeDeletion(ctx, client, retention)
 	if err != nil {
@@ -58,11 +59,14 @@ func confirmRetention(ctx context.Context, client *api.Client, retention api.Dur
 	return confirmDeletion(ctx, description, isConfirmed)
 }
 
-// confirmDeletion shows description. On a terminal it also asks, unless isConfirmed.
+// confirmDeletion shows description. It fails unless isConfirmed, or the user agrees on a terminal.
 func confirmDeletion(ctx context.Context, description string, isConfirmed bool) error {
 	fmt.Fprintln(os.Stderr, description)
-	if isConfirmed || !term.IsTerminal(int(os.Stdin.Fd())) {
+	if isConfirmed {
 		return nil
+	}
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return errors.New("nothing was changed: standard input is not a terminal, so pass --yes to confirm")
 	}
 	fmt.Fprint(os.Stderr, "Continue? [y/N] ")
 	answers := make(chan string, 1)

@@ -74,6 +74,7 @@ func describeConfig(state *state.State, now model.Time) *api.Config {
 		Bucket:                api.Duration(state.Settings.Bucket),
 		Lookback:              api.Duration(state.Settings.Lookback),
 		Retention:             api.Duration(state.Limits.Retention),
+		EffectiveRetention:    api.Duration(state.GetEffectiveRetention()),
 		MaxGroupTraces:        state.Limits.MaxGroupTraces,
 		MaxBucketLinkedTraces: state.Limits.MaxBucketLinkedTraces,
 		PartitionCount:        state.Settings.PartitionCount,

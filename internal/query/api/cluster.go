@@ -142,6 +142,8 @@ type Config struct {
 	MaxBucketLinkedTraces int      `json:"max_bucket_linked_traces"`
 	PartitionCount        int      `json:"partition_count"`
 	ShardCount            int      `json:"shard_count"`
+	// EffectiveRetention exceeds Retention while a node's option protects restored buckets.
+	EffectiveRetention Duration `json:"effective_retention,omitzero"`
 	// Mask is MaskNone or MaskCardNumbers.
 	Mask           string   `json:"mask"`
 	MaskExemptKeys []string `json:"mask_exempt_keys"`

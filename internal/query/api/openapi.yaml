@@ -1350,6 +1350,7 @@ components:
         bucket: {$ref: "#/components/schemas/Duration"}
         lookback: {$ref: "#/components/schemas/Duration"}
         retention: {$ref: "#/components/schemas/Duration"}
+        effective_retention: {$ref: "#/components/schemas/Duration"}
         max_group_traces: {type: integer}
         max_bucket_linked_traces: {type: integer}
         mask: {type: string, enum: [none, card-numbers]}
