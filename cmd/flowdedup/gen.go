@@ -111,7 +111,7 @@ func (c *genCommand) resolveOptions(ctx context.Context) error {
 		}
 		c.Checks.APIs = []string{"127.0.0.1:4380"}
 	}
-	c.Checks.Logger = slog.Default()
+	c.Checks.Logger, c.Checks.IsMasked = slog.Default(), c.Checks.IsMasked || c.Agents.IsEnabled
 	return verify.FetchSettings(ctx, &c.Load, &c.Checks)
 }
 

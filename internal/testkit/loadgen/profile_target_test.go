@@ -62,7 +62,7 @@ func TestTargetRequestsHaveEverySpanOnce(t *testing.T) {
 
 func TestProfilesKeepTheirOutput(t *testing.T) {
 	for profile, expected := range map[string]uint64{
-		ProfileFinchline: 0xcef1f5cefb27b3eb, ProfileLoops: 0x1418c6152088a0e3, ProfileDemo: 0xc98a745da452f561,
+		ProfileFinchline: 0x2c6505563bc4427c, ProfileLoops: 0x5992f20fb34200a3, ProfileDemo: 0x81c0d7f12ac1dcce,
 	} {
 		workload := newTestWorkload(t, Config{
 			Rate: 5000, Duration: time.Second, Seed: 7, Profile: profile, Flows: 500, StartTime: time.Unix(1e9, 0),

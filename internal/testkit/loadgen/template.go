@@ -122,8 +122,18 @@ func (t *template) appendInstance(output []byte, key randomKey) []byte {
 		for index := range digits {
 			digits[index] = byte(convertToDigits(uint64(bits)) >> (8 * index))
 		}
+		ensureLetter(output[offset+target.start : offset+target.end])
 	}
 	return output
+}
+
+// ensureLetter keeps digits, at most digitsPerKey, from being all or most of a card number, which an agent would mask.
+func ensureLetter(digits []byte) {
+	const minSize, letterBits = 10, 0x4040404040404040
+	if len(digits) >= minSize &&
+		(binary.LittleEndian.Uint64(digits)|binary.LittleEndian.Uint64(digits[len(digits)-8:]))&letterBits == 0 {
+		digits[0] = 'a'
+	}
 }
 
 // convertToDigits replaces each byte of bits with the hexadecimal ASCII digit of its low four bits.

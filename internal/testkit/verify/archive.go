@@ -161,7 +161,7 @@ func (v *verifier) readSpans(
 	if !isFound {
 		return member{}, false, err
 	}
-	members, err := decodeTraces(v.workload, []hexID{id}, data)
+	members, err := v.decodeTraces([]hexID{id}, data)
 	if err != nil {
 		return member{}, false, err
 	}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,17 +31,17 @@ func (m member) canOpenAs(w window) bool {
 
 // decodeMembers returns the members of record, with its further windows last. It fails unless every span equals a
 // generated one in every field.
-func decodeMembers(workload *loadgen.Workload, record *apiRecord) ([]member, error) {
+func (v *verifier) decodeMembers(record *apiRecord) ([]member, error) {
 	if len(record.TraceIDs) == 0 || record.TraceIDs[0] != record.TraceID {
 		return nil, errors.New("trace_ids does not start with trace_id")
 	}
-	members, err := decodeTraces(workload, record.TraceIDs, record.Traces)
+	members, err := v.decodeTraces(record.TraceIDs, record.Traces)
 	if err != nil {
 		return nil, err
 	}
 	members[0].windowStartMs = record.WindowStart.UnixMilli()
 	for _, further := range record.FurtherWindows {
-		decoded, err := decodeTraces(workload, []hexID{further.TraceID}, further.Traces)
+		decoded, err := v.decodeTraces([]hexID{further.TraceID}, further.Traces)
 		if err != nil {
 			return nil, fmt.Errorf("further_windows: %w", err)
 		}
@@ -54,7 +55,7 @@ func decodeMembers(workload *loadgen.Workload, record *apiRecord) ([]member, err
 }
 
 // decodeTraces returns one member for each of ids, whose spans are in the OTLP/JSON data.
-func decodeTraces(workload *loadgen.Workload, ids []hexID, data []byte) ([]member, error) {
+func (v *verifier) decodeTraces(ids []hexID, data []byte) ([]member, error) {
 	traces, err := new(ptrace.JSONUnmarshaler).UnmarshalTraces(data)
 	if err != nil {
 		return nil, fmt.Errorf("traces is not OTLP/JSON: %w", err)
@@ -75,20 +76,20 @@ func decodeTraces(workload *loadgen.Workload, ids []hexID, data []byte) ([]membe
 	}
 	members := make([]member, len(ids))
 	for index, id := range ids {
-		if members[index], err = compareSpans(workload, id, spansByTrace[id]); err != nil {
+		if members[index], err = v.compareSpans(id, spansByTrace[id]); err != nil {
 			return nil, fmt.Errorf("member %s: %w", id, err)
 		}
 	}
 	return members, nil
 }
 
-func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (member, error) {
-	trace, isGenerated := workload.FindTrace(id)
+func (v *verifier) compareSpans(id hexID, stored []resolvedSpan) (member, error) {
+	trace, isGenerated := v.workload.FindTrace(id)
 	if !isGenerated {
 		return member{}, errors.New("this shard generates no such trace ID")
 	}
 	result, encoder, marshaler := member{trace: trace}, newSpanEncoder(), &ptrace.ProtoMarshaler{}
-	expected := regenerateSpans(workload, trace)
+	expected := regenerateSpans(v.workload, trace)
 	indexes := make(map[pcommon.SpanID]int, len(expected))
 	for index, span := range expected {
 		indexes[span.SpanID()] = index
@@ -99,7 +100,8 @@ func compareSpans(workload *loadgen.Workload, id hexID, stored []resolvedSpan) (
 		if !isGenerated {
 			return member{}, fmt.Errorf("span %s was never generated", span.SpanID())
 		}
-		if !equalsApartFromMasking(encoder.encodeSpan(span, marshaler), encoder.encodeSpan(expected[index], marshaler)) {
+		actual, original := encoder.encodeSpan(span, marshaler), encoder.encodeSpan(expected[index], marshaler)
+		if !bytes.Equal(actual, original) && (!v.config.IsMasked || !equalsApartFromMasking(actual, original)) {
 			return member{}, fmt.Errorf("span %s is stored as %s, expected %s", span.SpanID(),
 				encoder.encodeSpan(span, &ptrace.JSONMarshaler{}), encoder.encodeSpan(expected[index], &ptrace.JSONMarshaler{}))
 		}

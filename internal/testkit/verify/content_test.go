@@ -26,7 +26,7 @@ func BenchmarkCheckContent(b *testing.B) {
 	for b.Loop() {
 		var decoded apiRecord
 		require.NoError(b, json.Unmarshal(line, &decoded))
-		_, err := decodeMembers(workload, &decoded)
+		_, err := (&verifier{workload: workload}).decodeMembers(&decoded)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*traces.SpanCount()), "ns/span")

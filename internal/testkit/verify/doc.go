@@ -39,7 +39,7 @@
 //     counts are exact, each match within the limit is listed once, and P2 and P4 hold for it. Fewer may be kept only
 //     behind a bucket that is unsealed after half of --deadline.
 //
-// Through agents, each further attempt in flowdedup-attempts has an unknown outcome, and a random attribute that passes
-// for a card number may be masked. Generated groups have at most 129 traces, and generated traces have no shared span
+// Through agents, each further attempt in flowdedup-attempts has an unknown outcome, and a capture's card number may be
+// masked if masking is on. Generated groups have at most 129 traces, and generated traces have no shared span
 // IDs or parent cycles, so other tests cover those.
 package verify

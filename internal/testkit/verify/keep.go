@@ -196,7 +196,7 @@ func (v *verifier) readKeptPage(ctx context.Context, rule *keepRule, parameters 
 
 func (v *verifier) decodeKeptRecord(record *observedRecord, group *apiRecord) {
 	var err error
-	record.members, err = decodeMembers(v.workload, group)
+	record.members, err = v.decodeMembers(group)
 	if err != nil {
 		v.addRecordViolation(RuleContent, record, "%v", err)
 	}

@@ -5,15 +5,15 @@ import (
 	"regexp"
 )
 
-// cardPattern has the length and the issuers' prefixes of a card number.
-var cardPattern = regexp.MustCompile(`^(2[2-7]|3[013-9]|4\d|5[0-8]|6\d|8[126]|9[78])\d{11,17}$`)
+// cardPattern has the prefixes and lengths of the large card networks.
+var cardPattern = regexp.MustCompile(
+	`^(4\d{12}(\d{3}){0,2}|(5[0-8]\d|2[3-6]\d|22[3-9]|27[01])\d{13}|3[47]\d{13}|3[0689]\d{12,17}|(35|6\d)\d{14,17})$`)
 
-// trackSuffixPattern matches what follows the card number in a magnetic stripe's second track: the separator, the
-// expiry date, the service code, further digits and a padding letter.
-var trackSuffixPattern = regexp.MustCompile(`^d\d{7,}[a-f]?($|[^0-9a-f])`)
+// groupingPattern matches a number without groups, or in groups of four.
+var groupingPattern = regexp.MustCompile(`^(\d+|(\d{4}[ -])+\d{1,4})$`)
 
-// equalsApartFromMasking reports whether stored is expected, except that asterisks may replace a number that passes for
-// a card number. A generated ID or pod name that happens to have no letter can be one, which an agent then masks.
+// equalsApartFromMasking reports whether stored is expected, except that asterisks may replace a card number that is a
+// word of its own. It accepts less than an agent masks, and only a capture can have such a number.
 func equalsApartFromMasking(stored, expected []byte) bool {
 	if len(stored) != len(expected) || bytes.Equal(stored, expected) {
 		return len(stored) == len(expected)
@@ -26,8 +26,10 @@ func equalsApartFromMasking(stored, expected []byte) bool {
 		for index < len(stored) && isMaskedByte(stored, expected, index) {
 			index++
 		}
-		digits := bytes.ReplaceAll(expected[start:index], []byte("-"), nil)
-		if !mayBeCardNumber(digits) || isPartOfOtherNumber(expected[:start], expected[index:]) {
+		number := expected[start:index]
+		digits := bytes.Join(bytes.FieldsFunc(number, isGroupSeparator), nil)
+		if !groupingPattern.Match(number) || !mayBeCardNumber(digits) ||
+			isPartOfOtherNumber(expected[:start], expected[index:]) {
 			return false
 		}
 		index--
@@ -35,10 +37,12 @@ func equalsApartFromMasking(stored, expected []byte) bool {
 	return true
 }
 
-// isMaskedByte reports whether an asterisk has replaced the byte at index, or it is a dash between two asterisks.
+func isGroupSeparator(character rune) bool { return character == '-' || character == ' ' }
+
+// isMaskedByte reports whether an asterisk has replaced the byte at index, or it is a separator between two asterisks.
 func isMaskedByte(stored, expected []byte, index int) bool {
-	if expected[index] == '-' {
-		return index > 0 && bytes.HasPrefix(stored[index-1:], []byte("*-*"))
+	if isGroupSeparator(rune(expected[index])) {
+		return index > 0 && bytes.HasPrefix(stored[index-1:], []byte{'*', expected[index], '*'})
 	}
 	return stored[index] == '*' && expected[index] != '*'
 }
@@ -56,11 +60,9 @@ func mayBeCardNumber(text []byte) bool {
 	return cardPattern.Match(text) && sum%10 == 0
 }
 
-// isPartOfOtherNumber reports whether the text around a number makes it part of a longer one or of a hexadecimal ID,
-// which must stay unchanged unless it has the form of a track.
+// isPartOfOtherNumber reports whether the text around a number makes it part of a longer one, of a hexadecimal ID or of
+// a fraction.
 func isPartOfOtherNumber(before, after []byte) bool {
-	const hexDigits = "0123456789abcdef"
-	isExtendedBefore := len(bytes.TrimRight(before, hexDigits)) < len(before) && !bytes.HasSuffix(before, []byte("cc"))
-	isExtendedAfter := len(bytes.TrimLeft(after, hexDigits)) < len(after) && !trackSuffixPattern.Match(after)
-	return isExtendedBefore || isExtendedAfter
+	const hexDigits = "0123456789abcdefABCDEF"
+	return len(bytes.TrimRight(before, hexDigits+".")) < len(before) || len(bytes.TrimLeft(after, hexDigits)) < len(after)
 }

@@ -70,7 +70,7 @@ func (v *verifier) observeRecord(bucket *observedBucket, line *apiRecord) {
 	_, isOwn := v.workload.FindTrace(line.TraceID)
 	if isOwn {
 		var err error
-		if current.members, err = decodeMembers(v.workload, line); err != nil {
+		if current.members, err = v.decodeMembers(line); err != nil {
 			v.addRecordViolation(RuleContent, current, "%v", err)
 		} else {
 			// Filling the cache here uses all cores, and checkRecords one. A later change of v.identities would affect

@@ -92,7 +92,7 @@ func (v *verifier) recoverTrace(ctx context.Context, client *apiClient, trace lo
 	result.readTime.Min, result.readTime.Max = v.history.ConvertInterval(start)
 	result.isAnswered = err == nil || errors.Is(err, loadgen.ErrNotFound)
 	if err == nil {
-		members, err := decodeTraces(v.workload, []hexID{id}, data)
+		members, err := v.decodeTraces([]hexID{id}, data)
 		if err != nil {
 			v.violations.addViolation(RuleRecovery, "trace %s: %v", id, err)
 			return &recovery{trace: trace}

@@ -31,6 +31,7 @@ type Config struct {
 	HasKeepRules bool          `name:"keep-rules" help:"Add two keep rules for the run, and check their traces."`
 	HasArchive   bool          `name:"archive" help:"Wait for the lookback. Check archived traces and the links to them."`
 	HasPins      bool          `name:"pins" help:"Read and pin a trace by ID each second, and check both."`
+	IsMasked     bool          `name:"masked" help:"The endpoints mask a capture's card numbers. Implied by --agents."`
 
 	// ArchivedLinkTimeout defaults to the lesser of SealTimeout and MaxArchivedLinkDelay.
 	ArchivedLinkTimeout time.Duration `kong:"-"`
@@ -65,6 +66,7 @@ func FetchSettings(ctx context.Context, load *loadgen.Config, config *Config) er
 		Bucket   duration `json:"bucket"`
 		Lookback duration `json:"lookback"`
 		TagKeys  []string `json:"tag_keys"`
+		Mask     string   `json:"mask"`
 	}
 	err := retryUntil(ctx, startTimeout, func() error { return client.getJSON(ctx, "/api/v1/config", &settings) })
 	if err != nil {
@@ -73,6 +75,7 @@ func FetchSettings(ctx context.Context, load *loadgen.Config, config *Config) er
 	load.Window = cmp.Or(load.Window, settings.Window.Duration)
 	load.Lookback = cmp.Or(load.Lookback, settings.Lookback.Duration)
 	config.Bucket = cmp.Or(config.Bucket, settings.Bucket.Duration)
+	config.IsMasked = config.IsMasked || settings.Mask == "card-numbers"
 	if config.TagKeys == nil {
 		config.TagKeys = append([]string{}, settings.TagKeys...)
 	}
