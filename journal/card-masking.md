@@ -22,9 +22,8 @@ unknown fields are searched as bytes. It copies the request as it goes, from the
 | Take letters on one side for a word, unless they complete a span ID | The first version. It changed the generator's 18-digit IDs in six of eight verified runs. Every hexadecimal word is now an ID. |
 | Require 14 characters of such a word | The second version. It masked the pod name `refund-317-677770-8673d170f3`, whose last group starts a shorter ID. |
 
+The rule for groupings, escapes and exceptions was later [replaced](bugs/masking-rule.md).
+
 ## What cannot be decided
 
-A number that touches only hexadecimal letters equals an ID and is kept, except after `cc` or `acc`. The tracks of
-a magnetic stripe are recognized by their `^` or their expiry date. So a hexadecimal ID such as `5715278700727d8470…` is masked, which happened to 2 of 15 million generated traces.
-That probably explains [one](earlier-benchmarks.md#a-run-with-violations) verified benchmark whose details were lost. The verifier now accepts that form. Requiring a valid month would spare seven of eight such IDs,
-but leave a card number with a mistyped date unmasked. Encoded text, such as Base64 or UTF-16, is not searched.
+A number that touches only hexadecimal letters equals an ID and is kept. Encoded text, such as Base64 or UTF-16, is not searched.

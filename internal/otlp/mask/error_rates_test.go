@@ -74,8 +74,9 @@ func TestNoRandomCardNumberLeaks(t *testing.T) {
 			}
 			return character
 		}, card)
-		text := strings.Replace(drawElement(random,
-			"#", "card #.", `{"pan":"#","n":1}`, "/cards/#/charge", "pan=#&exp=1229", "12.50 EUR #", "# 12/29 737"), "#", card, 1)
+		context := drawElement(random,
+			"#", "card #.", `{"pan":"#","n":1}`, "/cards/#/charge", "pan=#&exp=1229", "12.50 EUR #", "# 12/29 737")
+		text := strings.Replace(context, "#", card, 1)
 		text = drawElement(random, strings.Clone, strings.Clone, url.QueryEscape, strconv.QuoteToASCII)(text)
 		if strings.Count(maskText(text), "*") < len(strings.Join(groups, "")) {
 			leakCount++

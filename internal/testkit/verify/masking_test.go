@@ -15,9 +15,10 @@ import (
 
 func TestMaskedValueIsAViolationUnlessMaskingIsOn(t *testing.T) {
 	capture := filepath.Join(t.TempDir(), "capture.jsonl")
-	require.NoError(t, os.WriteFile(capture, []byte(`{"resourceSpans":[{"scopeSpans":[{"spans":[{"name":"4111111111111111",`+
-		`"traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"0102030405060708"}]}]}]}`), 0o600))
-	workload, err := loadgen.NewWorkload(loadgen.Config{Rate: 1, Profile: loadgen.ProfileCapture, Captures: []string{capture}})
+	require.NoError(t, os.WriteFile(capture, []byte(`{"resourceSpans":[{"scopeSpans":[{"spans":[{`+
+		`"name":"4111111111111111","traceId":"0102030405060708090a0b0c0d0e0f10","spanId":"0102030405060708"}]}]}]}`), 0o600))
+	config := loadgen.Config{Rate: 1, Profile: loadgen.ProfileCapture, Captures: []string{capture}}
+	workload, err := loadgen.NewWorkload(config)
 	require.NoError(t, err)
 	sent, err := new(ptrace.JSONMarshaler).MarshalTraces(regenerateTrace(workload, 0))
 	require.NoError(t, err)
