@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
@@ -51,6 +52,9 @@ func (c *eraseTracesCommand) Run(ctx context.Context) error {
 	}
 	return printResult(&c.apiFlags, erasure, func(printer *display.Printer, erasure *api.Erasure) {
 		printer.Printf("Erasure %d applies to all reads. `flowdedup erase status` says when the disks are clean.", erasure.ID)
+		if slices.Contains(erasure.WaitingFor, api.LateSearchObstacle) {
+			printer.Printf("It still waits for %s.", api.LateSearchObstacle)
+		}
 	})
 }
 

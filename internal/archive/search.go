@@ -153,10 +153,18 @@ func (s *Service) FindWindows(
 	}
 	starts.From = max(starts.From, current.Archive.From)
 	records, err := searchPeriods(ctx, current, starts, listGroupQueries(current, ids), read)
-	windows := map[model.TraceID][]assembly.Window{}
+	windows, hasLateSpans := map[model.TraceID][]assembly.Window{}, map[model.TraceID]bool{}
 	for id, record := range records.IterateRecords {
-		found, _ := record.Decode(&current.Settings, starts)
+		found, late := record.Decode(&current.Settings, starts)
 		windows[*id] = append(windows[*id], found...)
+		hasLateSpans[*id] = hasLateSpans[*id] || len(late) > 0
+	}
+	// The first late span of a later window can follow the searched periods.
+	coveredTo := starts.To.Add(-2*current.Settings.Window - current.Settings.Lookback)
+	for id, found := range windows {
+		for index := range found {
+			found[index].MayHaveLateSpans = hasLateSpans[id] || found[index].Start >= coveredTo
+		}
 	}
 	return windows, err
 }

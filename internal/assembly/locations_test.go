@@ -26,8 +26,8 @@ func (c *testCluster) checkLocations(starts model.TimeRange) {
 			default:
 				end := min(actual.Known.To, window.Start.Add(c.history.settings.Window))
 				arrivals := model.TimeRange{From: window.Start, To: end}
-				open := locateDeliveries(c.history.deliveries, id, arrivals)
-				expected = append(expected, Window{Start: window.Start, Positions: open.Positions, SpanCount: open.SpanCount})
+				positions, spanCount := locateDeliveries(c.history.deliveries, id, arrivals)
+				expected = append(expected, Window{Start: window.Start, Positions: positions, SpanCount: spanCount})
 			}
 		}
 		require.Equal(c.t, expected, actual.Windows)
@@ -42,23 +42,53 @@ func (c *testCluster) checkLateSpans(arrivals model.TimeRange) {
 	if arrivals.From >= arrivals.To {
 		return
 	}
-	for id := range c.expected.windows {
-		actual, err := c.client.LocateLateSpans(c.t.Context(), id, arrivals, func(int) error { return nil })
+	listed := map[model.TraceID]LateSpans{}
+	require.NoError(c.t, c.client.VisitLateSpans(c.t.Context(), arrivals, func(page LateSpans) error {
+		for _, late := range page {
+			listed[late.Window.ID] = append(listed[late.Window.ID], late)
+		}
+		return nil
+	}))
+	for id, windows := range c.expected.windows {
+		located, err := c.client.LocateLateSpans(c.t.Context(), id, arrivals, func(int) error { return nil })
 		require.NoError(c.t, err)
-		require.Equal(c.t, locateDeliveries(c.expected.lateDeliveries[id], id, arrivals), actual)
+		var ofVersion6 LateSpans
+		require.NoError(c.t, c.client.visitVersion6LateRecords(c.t.Context(), id, arrivals, func(page LateSpans) error {
+			ofVersion6 = append(ofVersion6, page...)
+			return nil
+		}))
+		expectedPositions, expectedCount := locateDeliveries(c.expected.lateDeliveries[id], id, arrivals)
+		for _, actual := range []LateSpans{located, listed[id], ofVersion6} {
+			positions, spanCount := actual.ListPositions()
+			require.Equal(c.t, expectedPositions, positions)
+			require.Equal(c.t, expectedCount, spanCount)
+		}
+		for _, late := range listed[id] {
+			var start model.Time
+			for _, window := range windows {
+				if window.Start <= late.Arrival {
+					start = window.Start
+				}
+			}
+			// A replay without a checkpoint may begin after the start.
+			isOld := late.Arrival.Sub(start) >= getTraceGap(c.history.settings)
+			require.True(c.t, late.Window.Start == start || isOld && late.Window.Start > start)
+		}
 	}
 }
 
-func locateDeliveries(deliveries []delivery, id model.TraceID, arrivals model.TimeRange) (located LateSpans) {
+func locateDeliveries(
+	deliveries []delivery, id model.TraceID, arrivals model.TimeRange,
+) (positions []model.Position, spanCount int) {
 	for _, d := range deliveries {
 		if d.id == id && arrivals.Contains(d.arrival) {
-			located.SpanCount += len(d.spans)
-			if !slices.Contains(located.Positions, d.position) {
-				located.Positions = append(located.Positions, d.position)
+			spanCount += len(d.spans)
+			if !slices.Contains(positions, d.position) {
+				positions = append(positions, d.position)
 			}
 		}
 	}
-	return located
+	return positions, spanCount
 }
 
 func TestLateRecordsBehindAFloodAreFoundOnLaterPages(t *testing.T) {
@@ -79,20 +109,26 @@ func TestLateRecordsBehindAFloodAreFoundOnLaterPages(t *testing.T) {
 		}
 		lateRuns.addRun(sought, source, start, arrival)
 		lateRuns.flushRecord()
-		expected.Positions = append(expected.Positions, model.Position{Epoch: settings.GetEpoch(arrival), Stream: source})
-		expected.SpanCount++
+		expected = append(expected, LateRecord{
+			Window: model.TraceKey{ID: id, Start: start}, Arrival: arrival, SpanCount: 1,
+			Position: model.Position{Epoch: settings.GetEpoch(arrival), Stream: source},
+		})
 	}
 
-	var actual LateSpans
-	pageCount := 0
-	for next := new(Continuation); next != nil; pageCount++ {
-		w := &answerWriter{timeRange: model.TimeRange{From: start, To: arrival + 1}}
-		require.NoError(t, e.writeLateRecords(w, lateRecordQuery{ID: id, Next: *next}))
-		actual.addPage(w.data)
-		next = w.next
+	readPages := func(id model.TraceID) (all LateSpans, pageCount int) {
+		for next := new(Continuation); next != nil; pageCount++ {
+			w := &answerWriter{timeRange: model.TimeRange{From: start, To: arrival + 1}}
+			require.NoError(t, e.writeLateRecords(w, lateRecordQuery{ID: id, Next: *next}))
+			_, page := Records(w.data).Decode(&settings, w.timeRange)
+			all, next = append(all, page...), w.next
+		}
+		return all, pageCount
 	}
+	actual, pageCount := readPages(id)
 	require.Equal(t, expected, actual)
 	require.Equal(t, 4, pageCount)
+	actual, _ = readPages(model.TraceID{})
+	require.Len(t, actual, 3*maxScannedLateRecords+len(expected))
 }
 
 func newSpanRun(id model.TraceID) summary.Run {

@@ -15,6 +15,8 @@ type Window struct {
 	Start       model.Time
 	Fingerprint model.Fingerprint
 	IsComplete  bool
+	// MayHaveLateSpans is set only by a search of the archive for many IDs.
+	MayHaveLateSpans bool
 	// HasExternalParent and DurationBand are those of fingerprint.Shape.
 	HasExternalParent bool
 	DurationBand      int

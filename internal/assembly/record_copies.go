@@ -107,7 +107,7 @@ func (r Records) IterateRecords(yield func(*model.TraceID, Records) bool) {
 	}
 }
 
-// Decode returns the windows and the late spans in timeRange of r, which has the records of one trace ID.
+// Decode returns the windows and the late spans of r in timeRange.
 func (r Records) Decode(settings *model.Settings, timeRange model.TimeRange) (windows []Window, late LateSpans) {
 	for len(r) > 0 {
 		log, entry, rest := r.cutRecord()
@@ -118,8 +118,7 @@ func (r Records) Decode(settings *model.Settings, timeRange model.TimeRange) (wi
 			checkpoint.ConsumeUvarint(&entry.Payload)
 			windows = append(windows, decodeWindow(settings, entry.Time, entry.Payload))
 		case log == checkpoint.LateArrivals:
-			checkpoint.ConsumeUvarint(&entry.Payload)
-			late.addPage(append(binary.AppendUvarint(nil, uint64(settings.GetEpoch(entry.Time))), entry.Payload...))
+			late = append(late, decodeLateRecord(settings, entry))
 		}
 	}
 	return windows, late

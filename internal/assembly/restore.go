@@ -70,8 +70,9 @@ func (e *engine) restoreTables(yieldProcessor func()) error {
 			return period{record.Time, min(record.Time+model.Time(checkpoint.ConsumeUvarint(&record.Payload)), source.To-1)}
 		}),
 		restoreLog(&e.traces, checkpoint.LateArrivals, func(record checkpoint.Record) period {
-			// Any start before source.From has the same effect, and an endless period may exceed the range of a slot.
-			return period{max(record.Time-model.Time(checkpoint.ConsumeUvarint(&record.Payload)), source.From-1), record.Time}
+			start := record.Time - model.Time(checkpoint.ConsumeUvarint(&record.Payload))
+			// An endless period may exceed the range of a slot.
+			return period{max(start, source.From.Add(-maxExactAge)), record.Time}
 		}),
 		restoreLog(&e.linkTargets, checkpoint.IncomingLinks, func(record checkpoint.Record) period {
 			return period{record.Time, record.Time}

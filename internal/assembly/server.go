@@ -41,6 +41,7 @@ func (s *Service) registerHandlers() {
 	handleLookups(s, occurrencesMethod, occurrenceQuery.getPartition, checkStarts, (*engine).writeOccurrences)
 	handleLookups(s, lateMethod, lateQuery.getPartition, checkStarts, (*engine).writeLateFlag)
 	handleLookups(s, lateRecordsMethod, lateRecordQuery.getPartition, checkArrivals, (*engine).writeLateRecords)
+	handleLookups(s, version6LateMethod, version6LateQuery.getPartition, checkArrivals, (*engine).writeVersion6LateRecords)
 	handleLookups(s, locateMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeLocations)
 	handleLookups(s, explainMethod, model.TraceID.GetPartition, s.checkReplayed, (*engine).writeTraceState)
 	recordsMethod.Handle(s.config.Transport, s.handleCopyRecords)

@@ -10,8 +10,11 @@ import (
 
 const (
 	// maxRetainedTime bounds the time between an activityTable's release time and its newest arrival.
-	// Twice that, plus the longest window and lookback, fits in an entry's 32-bit times.
+	// Twice that, plus maxExactAge and the longest window and lookback, fits in an entry's 32-bit times.
 	maxRetainedTime = 24 * 24 * time.Hour
+	// A period keeps its start until that is maxExactAge before the release time. An erasure finds the window of a late
+	// span by it.
+	maxExactAge = 24 * time.Hour
 
 	blockEntryCount = 256
 	// The oldest block is removed once at most one survivorDivisor-th of its entries are unreleased.
@@ -75,7 +78,7 @@ func getTableKey(id *model.TraceID, seed uint64) tableKey {
 func (t *activityTable) advanceTime(now model.Time) { t.now = now }
 
 // recordArrival records an arrival, which is not before any earlier one, and returns the start of its
-// period. A start before releasedBefore may be replaced by a later time before releasedBefore.
+// period. A start over maxExactAge before releasedBefore may be replaced by a later time of at least that age.
 func (t *activityTable) recordArrival(key tableKey, arrival model.Time) model.Time {
 	switch entry := t.findEntry(key); {
 	case entry == nil:
@@ -226,7 +229,7 @@ func (t *activityTable) removeOldestBlock() {
 	t.tail = max(t.tail, t.head)
 	for _, moved := range survivors {
 		// Clamping keeps the start of an endless period within the range of 32 bits.
-		t.addEntry(moved.key, period{max(moved.first, t.releasedBefore-1), moved.last})
+		t.addEntry(moved.key, period{max(moved.first, t.releasedBefore.Add(-maxExactAge)), moved.last})
 	}
 }
 

@@ -30,7 +30,7 @@ func TestCrowdedTableKeepsEveryUnreleasedPeriod(t *testing.T) {
 			current := &expected[key][len(expected[key])-1]
 			current.last = now
 			table.advanceTime(now)
-			clampStart := func(start model.Time) model.Time { return max(start, table.releasedBefore-1) }
+			clampStart := func(start model.Time) model.Time { return max(start, table.releasedBefore.Add(-maxExactAge)) }
 			require.Equal(t, clampStart(current.first), clampStart(table.recordArrival(key, now)))
 
 			isReleased := func(p period) bool { return p.last < table.releasedBefore }

@@ -100,6 +100,7 @@ func (n *Node) startPipeline(ctx context.Context) (err error) {
 		return err
 	}
 	n.startComponent("assembler", p.assembler.Run)
+	n.startErasureSearch(clients)
 	if err := p.startExport(clients.Registry); err != nil {
 		return err
 	}
@@ -180,6 +181,7 @@ func (p *pipeline) newArchiveLinks(client *registry.Client) *archivelink.Service
 	n := p.node
 	return archivelink.New(archivelink.Config{
 		Archive: p.archive, Budgets: client, View: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		MatchLateSpans: n.matchLateSpans,
 	})
 }
 

@@ -114,6 +114,25 @@ func (h *Handler) adaptStreamer(stream func(context.Context, Request, *ResponseS
 	}
 }
 
+// RunRequest calls read with a Request for the node's own work. It has no Parameters, and the node's copy of the state.
+func (h *Handler) RunRequest(ctx context.Context, read func(context.Context, *Request) error) error {
+	clients := h.clients.Load()
+	if clients == nil {
+		return ErrNotJoined
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(readTimeout, cancel)
+	defer timer.Stop()
+	account := h.config.Budget.Requests.OpenAccount()
+	defer account.Close()
+	r := &Request{
+		Clients: clients, RequestMemory: RequestMemory{account: account}, Metadata: h.config.Metadata,
+		Gate: h.config.Gate, State: h.config.Metadata.GetState(), handler: h, timer: timer,
+	}
+	return read(registry.WithProgress(readbudget.WithAccount(ctx, account), r.RecordProgress), r)
+}
+
 // GetTime allows for a clock that has stood still, as that of a suspended machine does until its next heartbeat.
 func (r *Request) GetTime() model.Time { return max(r.Metadata.GetTime(), r.State.Time) }
 

@@ -21,6 +21,7 @@
 //   - With agents, a trace is readable by ID within its lookback, a pinned one is stored whole, and every spool is
 //     delivered.
 //   - With personal data, no read or file has a card number or an erased value, and a search finds every other trace.
+//   - With erasures, exactly the selected windows and their late spans lose their content, and it never returns.
 //   - With a short retention, no bucket expires early or returns, and flow histories and trace lookups agree with the
 //     retained buckets.
 //   - After the faults, every member answers a read. Within 2 minutes each, every bucket is sealed, status returns to

@@ -164,6 +164,15 @@ func TestPersonalDataSeeds(t *testing.T) {
 	})
 }
 
+// TestErasureSeeds runs a tenth as many seeds as TestSeeds.
+func TestErasureSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, getSimulator(t, "erasure"), *firstSeed, (*seedCount+9)/10, func(result runResult) bool {
+		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+		return true
+	})
+}
+
 func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
 	t.Parallel()
 	program := getSimulator(t, "partial-partition")

@@ -47,6 +47,12 @@ func (c *Client) ChangeMasking(ctx context.Context, change control.MaskingChange
 	return err
 }
 
+// AdvanceErasures commits updates, which must not be empty.
+func (c *Client) AdvanceErasures(ctx context.Context, updates []model.ErasureProgress) error {
+	_, err := c.config.ExecuteOperation(ctx, control.Operation{AdvanceErasures: updates})
+	return err
+}
+
 // AddErasure commits erasure, of which the leader sets the number and the times.
 func (c *Client) AddErasure(ctx context.Context, erasure model.Erasure) error {
 	_, err := c.config.ExecuteOperation(ctx, control.Operation{AddErasure: &erasure})

@@ -29,6 +29,13 @@ func addErasure(current *state.State, added model.Erasure) error {
 	erasures := *cmp.Or(current.Erasures, new(model.Erasures))
 	erasures.LastNumber++
 	added.Number, added.Time, added.WrittenBefore = erasures.LastNumber, current.Time.Add(ErasureClockMargin), 0
+	added.Search, added.Windows = nil, nil
+	if window := current.Settings.Window; added.Filter != "" && current.AllowsFormat(model.FormatVersion7) {
+		added.Search = &model.LateSearch{
+			UncheckedBefore: current.GetLookbackStart(), CheckedTo: current.GetLookbackStart().Add(window),
+			End: added.Time.Add(2*window + current.Settings.Lookback),
+		}
+	}
 	erasures.List = append(slices.Clip(erasures.List), &added)
 	size := 0
 	for _, e := range erasures.List {
@@ -40,6 +47,42 @@ func addErasure(current *state.State, added model.Erasure) error {
 	}
 	current.Erasures = &erasures
 	return nil
+}
+
+// advanceErasures is idempotent. It ignores an erasure whose search has ended, because the shards may have finished it.
+func advanceErasures(current *state.State, updates []model.ErasureProgress) {
+	if current.Erasures == nil {
+		return
+	}
+	erasures := *current.Erasures
+	erasures.List = slices.Clone(erasures.List)
+	freeCount := model.MaxErasedWindowCount - erasures.CountWindows()
+	for _, update := range updates {
+		index := slices.IndexFunc(erasures.List, func(e *model.Erasure) bool { return e.Number == update.Number })
+		if index < 0 || !erasures.List[index].IsSearching() {
+			continue
+		}
+		e := *erasures.List[index]
+		search := *e.Search
+		search.CheckedTo = max(search.CheckedTo, update.Search.CheckedTo)
+		search.UncheckedBefore = max(search.UncheckedBefore, update.Search.UncheckedBefore)
+		search.HasCheckedStore = search.HasCheckedStore || update.Search.HasCheckedStore
+		search.HasGap = search.HasGap || update.Search.HasGap
+		e.Search, e.Windows = &search, slices.Clone(e.Windows)
+		for _, window := range update.Windows {
+			switch position, isListed := slices.BinarySearchFunc(e.Windows, window, model.TraceKey.Compare); {
+			case isListed:
+			case freeCount == 0:
+				search.UncheckedBefore, search.HasGap = max(search.UncheckedBefore, window.Start+1), true
+			default:
+				e.Windows = slices.Insert(e.Windows, position, window)
+				freeCount--
+				erasures.WindowCount++
+			}
+		}
+		erasures.List[index] = &e
+	}
+	current.Erasures = &erasures
 }
 
 // updateErasures sets model.Erasure.WrittenBefore, and drops the erasures whose spans have expired everywhere.
@@ -63,5 +106,6 @@ func updateErasures(current *state.State) {
 			list[index].WrittenBefore = current.Time.Add(ErasureClockMargin)
 		}
 	}
-	current.Erasures = &model.Erasures{List: list, LastNumber: current.Erasures.LastNumber}
+	current.Erasures = new(*current.Erasures)
+	current.Erasures.List = list
 }

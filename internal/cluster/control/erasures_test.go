@@ -40,3 +40,34 @@ func TestErasureStaysUntilItsSpansHaveExpiredEverywhere(t *testing.T) {
 	require.ErrorContains(t, addErasure(current, model.Erasure{TraceIDs: make([]model.TraceID, 1<<16)}), "above the limit")
 	require.Len(t, getErasures(), 1)
 }
+
+func TestSearchOfAnErasureOnlyAdvancesAndStaysWithinItsLimit(t *testing.T) {
+	current := statetest.NewState(t, 3)
+	current.FormatVersion = model.FormatVersion6
+	require.NoError(t, addErasure(current, model.Erasure{Filter: "{}"}))
+	require.Nil(t, current.Erasures.List[0].Search, "a build of format version 6 would drop it")
+	current.FormatVersion = model.FormatVersion7
+	require.NoError(t, addErasure(current, model.Erasure{Filter: "{}"}))
+	before := current.Erasures
+	added := before.List[1]
+	advance := func(search model.LateSearch, windows ...model.TraceKey) *model.Erasure {
+		advanceErasures(current, []model.ErasureProgress{{Number: 1}, {Number: 2, Search: search, Windows: windows}})
+		return current.Erasures.List[1]
+	}
+	var windows []model.TraceKey
+	for index := range model.MaxErasedWindowCount + 1 {
+		windows = append(windows, model.TraceKey{Start: added.Time - model.MaxErasedWindowCount - 1 + model.Time(index)})
+	}
+	advance(model.LateSearch{CheckedTo: added.Time}, windows[1], windows[0])
+	advanced := advance(model.LateSearch{HasCheckedStore: true}, windows[1])
+	require.True(t, advanced.HasAllMatches() && advanced.IsSearching() && !advanced.Search.HasGap)
+	require.Equal(t, windows[:2], advanced.Windows)
+	require.Equal(t, before.GetRevision()+2, current.Erasures.GetRevision())
+	require.False(t, added.HasAllMatches() || len(added.Windows) > 0, "an earlier state has changed")
+
+	advanced = advance(model.LateSearch{CheckedTo: added.Search.End}, windows...)
+	require.Len(t, advanced.Windows, model.MaxErasedWindowCount)
+	require.True(t, advanced.Search.HasGap && !advanced.IsSearching())
+	require.Equal(t, added.Time, advanced.Search.UncheckedBefore)
+	require.Same(t, advanced, advance(model.LateSearch{UncheckedBefore: added.Search.End}))
+}

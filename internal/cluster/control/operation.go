@@ -33,6 +33,8 @@ type Operation struct {
 	ChangeKeepRule  *KeepRuleChange     `cbor:",omitempty"`
 	ChangeMasking   *MaskingChange      `cbor:",omitempty"`
 	AddErasure      *model.Erasure      `cbor:",omitempty"`
+	// AdvanceErasures needs format version 7.
+	AdvanceErasures []model.ErasureProgress `cbor:",omitempty"`
 	// AddRefusal is sent only by a build of format version 5.
 	AddRefusal *model.TimeRange `cbor:",omitempty"`
 	AddLoss    *model.TimeRange `cbor:",omitempty"`
@@ -90,6 +92,9 @@ func (o *Operation) applyMemberRequest(state *state.State, response *OperationRe
 		return fmt.Errorf("the caller is not the registered process of node %q", o.Caller.Node)
 	case o.AddLoss != nil:
 		state.AddLossRange(*o.AddLoss)
+		return nil
+	case o.AdvanceErasures != nil:
+		advanceErasures(state, o.AdvanceErasures)
 		return nil
 	case o.OpenStream != nil:
 		response.Stream, err = OpenStream(state, o.Caller, *o.OpenStream)

@@ -1,5 +1,9 @@
 // Package erasure decides which traces the cluster's erasures select, and removes their content.
 //
+// An erasure selects a window with all its late spans, and never another window of its ID. The window opened before the
+// erasure, and has a named ID, a matching span, or a matching late span that arrived before the erasure. A Set sees one
+// trace at a time, so package erasuresearch adds to the erasure the windows that it selects through other spans.
+//
 // An erasure is in the metadata, so every reader can apply it at once. The readers of stored traces (package registry)
 // and of logs (package recovery) pass each trace through Set.FilterTrace. Package eraser later rewrites the stored
 // ones through the same filter.
@@ -25,7 +29,8 @@ var errDecided = errors.New("the remaining parts do not matter")
 // Set holds erasures in the form that selects traces. It is immutable. A nil pointer selects none.
 type Set struct {
 	// times has the Time of the latest erasure of each ID.
-	times map[model.TraceID]model.Time
+	times   map[model.TraceID]model.Time
+	windows map[model.TraceKey]bool
 	// filterTimes has the ascending Time of each of filters, and parsed has them by their text.
 	filters     *filter.Index
 	filterTimes []model.Time
@@ -44,10 +49,13 @@ func buildSet(erasures []*model.Erasure, known map[string]*filter.Filter) *Set {
 	}
 	s := &Set{times: map[model.TraceID]model.Time{}, latestTime: erasures[len(erasures)-1].Time}
 	var filters []*filter.Filter
-	s.parsed = map[string]*filter.Filter{}
+	s.parsed, s.windows = map[string]*filter.Filter{}, map[model.TraceKey]bool{}
 	for _, e := range erasures {
 		for _, id := range e.TraceIDs {
 			s.times[id] = e.Time
+		}
+		for _, window := range e.Windows {
+			s.windows[window] = true
 		}
 		if e.Filter != "" {
 			s.parsed[e.Filter] = known[e.Filter]
@@ -76,7 +84,22 @@ func (s *Set) MaySelect(start model.Time) bool { return s != nil && start < s.la
 // MayMatchFilter is MaySelect for the erasures that have a filter.
 func (s *Set) MayMatchFilter(start model.Time) bool { return s != nil && start < s.latestFilterTime }
 
-// SelectsPart reports whether part, a TracesData with spans of one trace that opened at start, proves it erased.
+// GetLatestFilterTime returns the time from which MayMatchFilter is false. s must not be nil.
+func (s *Set) GetLatestFilterTime() model.Time { return s.latestFilterTime }
+
+// CountEarlierFilters returns the number of the filters that do not apply at time. It never decreases with time.
+func (s *Set) CountEarlierFilters(time model.Time) int {
+	count, _ := slices.BinarySearch(s.filterTimes, time+1)
+	return count
+}
+
+// SelectsWindow reports whether window is erased, whatever its spans are.
+func (s *Set) SelectsWindow(window model.TraceKey) bool {
+	return s.MaySelect(window.Start) && (window.Start < s.times[window.ID] || s.windows[window])
+}
+
+// SelectsPart reports whether part, a TracesData with spans of one trace that opened at start, proves it erased. For
+// late spans, start is the time of their last arrival.
 func (s *Set) SelectsPart(start model.Time, part []byte) bool {
 	spans := wire.NewSpanIterator(part)
 	if !s.MaySelect(start) || !spans.ReadSpan() {
@@ -84,8 +107,7 @@ func (s *Set) SelectsPart(start model.Time, part []byte) bool {
 	}
 	var id model.TraceID
 	copy(id[:], wire.FindLastValue(spans.GetSpan(), wire.TagTraceID))
-	earlierCount, _ := slices.BinarySearch(s.filterTimes, start+1)
-	return start < s.times[id] || s.filters.HasMatch(part, earlierCount)
+	return s.SelectsWindow(model.TraceKey{ID: id, Start: start}) || s.filters.HasMatch(part, s.CountEarlierFilters(start))
 }
 
 // SelectsTrace reports whether trace, which opened at start, is erased.
@@ -115,6 +137,12 @@ func (s *Set) FilterTrace(start model.Time, trace stored.Trace) stored.Trace {
 			return RemoveContent, nil
 		}
 	}
+	return trace
+}
+
+// EraseTrace is Set.FilterTrace for a trace that is known to be selected.
+func EraseTrace(trace stored.Trace) stored.Trace {
+	trace.GetPartFilter = func() (func([]byte) []byte, error) { return RemoveContent, nil }
 	return trace
 }
 

@@ -81,6 +81,9 @@ func listObstacles(current *state.State, erasure *model.Erasure, reports []membe
 	if !isDue {
 		obstacles = append(obstacles, describeLogRelease(current, erasure))
 	}
+	if !erasure.HasAllMatches() || isDue && erasure.IsSearching() {
+		obstacles = append(obstacles, api.LateSearchObstacle)
+	}
 	for _, member := range reports {
 		if member.err != nil {
 			obstacles = append(obstacles,
@@ -128,12 +131,22 @@ func listRemainders(current *state.State, erasures []*model.Erasure) []string {
 	tagKeys = slices.Compact(slices.Sorted(slices.Values(tagKeys)))
 	remainders := []string{
 		"Backups, the export's backend, agents' spools and the disks of removed nodes.",
-		"The names of services, spans and scopes, and trace states.",
+		"The names of services, spans and scopes, scope versions, schema URLs and trace states, and the IDs and times " +
+			"of spans and links.",
+		"Traces that open later, also if their spans are sent again. Later late spans of an erased trace stay in the " +
+			"logs and the archive until those expire, but reads omit their content.",
+		"Blocks that the file system has freed.",
 	}
 	if len(tagKeys) > 0 {
 		remainders = append(remainders, fmt.Sprintf("In the shapes of flows, the values of the tag keys %s.",
 			strings.Join(tagKeys, ", ")))
 	}
+	if slices.ContainsFunc(erasures, func(erasure *model.Erasure) bool { return erasure.Filter != "" }) {
+		remainders = append(remainders, "Traces that have a filter's value only in the attributes of a link or a scope, "+
+			"which no filter reads, or only in a late span that had expired. Erase those by --trace.")
+	}
+	remainders = append(remainders, "Hashes of the erased values, in the search index and in the filters, against which "+
+		"whoever has a disk can test a guess.")
 	for _, erasure := range erasures {
 		remainders = append(remainders, listFilterRemainders(current, erasure, tagKeys)...)
 	}
@@ -154,6 +167,11 @@ func listFilterRemainders(current *state.State, erasure *model.Erasure, tagKeys 
 	where := filter.OmitHashes(erasure.Filter)
 	if concealed.ReadsField(filter.Name, nil) || slices.ContainsFunc(append(tagKeys, "service.name"), concealed.ReadsKey) {
 		remainders = append(remainders, fmt.Sprintf("A value of %s itself, because it is a name or a tag of shapes.", where))
+	}
+	isUnsearched := erasure.Search == nil && (erasure.Number != 0 || !current.AllowsFormat(model.FormatVersion7))
+	if isUnsearched || erasure.Search != nil && erasure.Search.HasGap {
+		remainders = append(remainders, fmt.Sprintf("Stored traces that match %s only by a late span, which were not all "+
+			"searched for. Repeat the erasure once every node is upgraded, with a narrower filter if it is broad.", where))
 	}
 	for _, rule := range current.KeepRules.ListRules() {
 		if parsed, err := filter.ParseStored(rule.Filter); err == nil && concealed.SharesValue(parsed) {

@@ -8,18 +8,26 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"flowdedup/internal/cluster/control"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/otlp/filter"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/query"
 	"flowdedup/internal/query/api"
+	"flowdedup/internal/query/recovery"
 	"flowdedup/internal/query/search"
 	storesearch "flowdedup/internal/store/search"
 )
 
-const maxPreviewCount = 1000
+const (
+	maxPreviewCount = 1000
+	// searchTimeout is the time for which a new erasure waits for the search of the late spans before it.
+	searchTimeout = 5 * time.Second
+)
 
 // decodeErasure validates the body of request. The result has none of the filter's values.
 func decodeErasure(request *http.Request) (body api.ErasureRequest, erasure model.Erasure, err error) {
@@ -43,25 +51,41 @@ func (r *reader) previewErasure(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	traces, err := r.listSelectedTraces(ctx, erasure.TraceIDs, body.Where)
+	erasure.Time = r.GetTime()
+	traces, err := r.listSelectedTraces(ctx, &erasure, body.Where)
 	if err != nil {
 		return nil, err
 	}
-	erasure.Time = r.GetTime()
 	preview := api.ErasurePreview{HasMore: len(traces) > maxPreviewCount}
 	preview.NotErased = listRemainders(r.State, []*model.Erasure{&erasure})
 	preview.Traces, err = search.DescribeTraces(ctx, &r.Request, query.TakePrefix(traces, maxPreviewCount))
 	return preview, err
 }
 
-// listSelectedTraces returns the newest stored traces of ids or, without any, of the filter where.
-func (r *reader) listSelectedTraces(ctx context.Context, ids []model.TraceID, where string) ([]model.TraceKey, error) {
+// listSelectedTraces returns the newest stored traces of e, whose filter conceals where. It omits those that match only
+// by a late span that is not pinned.
+func (r *reader) listSelectedTraces(ctx context.Context, e *model.Erasure, where string) ([]model.TraceKey, error) {
 	selection := storesearch.Query{Filter: where, Before: model.TraceKey{Start: query.MaxTime}, Limit: maxPreviewCount + 1}
-	if len(ids) == 0 {
-		return search.ListMatches(ctx, &r.Request, selection)
+	if e.Filter != "" {
+		traces, err := search.ListMatches(ctx, &r.Request, selection)
+		if err != nil || !r.State.AllowsFormat(model.FormatVersion7) {
+			return traces, err
+		}
+		set := erasure.NewSet([]*model.Erasure{e})
+		err = r.Registry.VisitPinnedWindows(ctx, func(windows []model.TraceKey) error {
+			for _, window := range slices.Compact(windows) {
+				if isMatch, err := recovery.MatchPinnedSpans(ctx, &r.Request, set, window); err != nil {
+					return err
+				} else if isMatch {
+					traces = selection.AddMatch(traces, window)
+				}
+			}
+			return nil
+		})
+		return traces, err
 	}
 	var traces []model.TraceKey
-	memberships, err := r.FindTrace(ctx, ids...)
+	memberships, err := r.FindTrace(ctx, e.TraceIDs...)
 	for _, membership := range memberships {
 		traces = selection.AddMatch(traces, membership.Member.Trace)
 	}
@@ -95,7 +119,29 @@ func (s *server) addErasure(request *http.Request, output *query.ResponseStream)
 	if err != nil {
 		return err
 	}
-	return output.AppendJSON(describeErasure(added, []string{describeLogRelease(current, added)}))
+	waitingFor := []string{describeLogRelease(current, added)}
+	if added.Search != nil && !s.waitForSearch(ctx, added.Number) {
+		waitingFor = append(waitingFor, api.LateSearchObstacle)
+	}
+	return output.AppendJSON(describeErasure(added, waitingFor))
+}
+
+// waitForSearch reports whether the live members have, in time, the windows that an erasure selects by late spans.
+func (s *server) waitForSearch(ctx context.Context, number uint64) bool {
+	waitContext, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	for {
+		current, changed := s.config.Metadata.WatchState()
+		if slices.ContainsFunc(current.Erasures.ListErasures(), func(e *model.Erasure) bool {
+			return e.Number == number && e.HasAllMatches()
+		}) {
+			s.distributeState(ctx)
+			return true
+		}
+		if notify.Wait(waitContext, changed) != nil {
+			return false
+		}
+	}
 }
 
 // commitErasure returns once the live members apply erasure to their reads, and its filter spares new traces.

@@ -37,6 +37,9 @@ type Erasure struct {
 	WaitingFor []string `json:"waiting_for"`
 }
 
+// LateSearchObstacle is in Erasure.WaitingFor while reads may return a stored trace that matches only by a late span.
+const LateSearchObstacle = "the search for the stored traces that match only by a late span"
+
 // ErasureList has the erasures in ascending order.
 type ErasureList struct {
 	// IsComplete is true if every erasure is.

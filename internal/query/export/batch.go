@@ -55,7 +55,7 @@ type tracePart struct {
 func (p *tracePart) passPart() { p.trace.nextPart, p.trace.lastPartHash = p.trace.nextPart+1, p.hash }
 
 func (w *worker) getErasureNumber() uint64 {
-	return w.config.Metadata.GetState().Erasures.GetLastNumber()
+	return w.config.Metadata.GetState().Erasures.GetRevision()
 }
 
 // readBatch passes the unfinished parts of a prefix of traces to send. Only a large trace takes several calls. A trace

@@ -136,12 +136,9 @@ func (r *pinner) pinWindow(ctx context.Context, trace model.TraceKey, isStored b
 
 // pinLateSpans returns the number of the recoverable spans of trace that arrived in arrivals, which it stores.
 func (r *pinner) pinLateSpans(ctx context.Context, trace model.TraceKey, arrivals model.TimeRange) (int, error) {
-	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, trace.ID, arrivals, 0)
-	if err != nil || spans.ReadAt == nil {
-		return 0, err
-	}
+	traces, covered, err := recovery.ReadLateSpans(ctx, &r.Request, trace.ID, trace.Start, arrivals, 0)
 	spanCount := 0
-	err = spans.VisitParts(MaxPartSize, func(part []byte) error {
+	pinPart := func(part []byte) error {
 		if len(part) > registry.MaxLatePartSize {
 			return query.NewError(http.StatusBadRequest,
 				"a late span has %d bytes with its resource, but the limit is %d", len(part), registry.MaxLatePartSize)
@@ -153,7 +150,10 @@ func (r *pinner) pinLateSpans(ctx context.Context, trace model.TraceKey, arrival
 		}
 		spanCount += counter.SpanCount
 		return r.Registry.PinLateSpans(ctx, registry.LatePart{Trace: trace, Arrivals: covered, Data: part})
-	})
+	}
+	for index := 0; index < len(traces) && err == nil; index++ {
+		err = traces[index].VisitParts(MaxPartSize, pinPart)
+	}
 	return spanCount, err
 }
 
@@ -172,10 +172,10 @@ func (r *pinner) waitUntilStored(ctx context.Context, trace model.TraceKey) (api
 }
 
 // writeLateSpans appends to the open array of output the pinned late spans of id that may have arrived in arrivals, and
-// then the other spans of recovered, which may be the zero value.
+// then the other spans of recovered.
 func (r *Reader) writeLateSpans(
 	ctx context.Context, output *query.ResponseStream, id model.TraceID, arrivals model.TimeRange,
-	recovered stored.Trace,
+	recovered []stored.Trace,
 ) error {
 	var merger stored.Merger
 	writeDistinct := func(part []byte) error {
@@ -190,18 +190,26 @@ func (r *Reader) writeLateSpans(
 		}
 		return writeResourceSpans(ctx, output, stored.Trace{Data: distinct})
 	}
-	err := r.Registry.VisitLateParts(ctx, id, func(part registry.LatePart) error {
+	var window model.TraceKey
+	var filterPart func([]byte) []byte
+	err := r.Registry.VisitLateParts(ctx, id, func(part registry.LatePart) (err error) {
 		if !part.Arrivals.Overlaps(arrivals) {
 			return nil
 		}
-		return writeDistinct(part.Data)
+		if part.Trace != window {
+			window = part.Trace
+			if filterPart, err = recovery.GetPinnedSpanFilter(ctx, &r.Request, window); err != nil {
+				return err
+			}
+		}
+		return writeDistinct(filterPart(part.Data))
 	})
-	switch {
-	case err != nil || recovered.ReadAt == nil:
-		return err
-	case merger.SpanCount == 0:
-		return writeResourceSpans(ctx, output, recovered)
+	if err == nil && merger.SpanCount == 0 && len(recovered) == 1 {
+		return writeResourceSpans(ctx, output, recovered[0])
 	}
-	// The merger reads a part again during its next call.
-	return recovered.VisitParts(MaxPartSize, func(part []byte) error { return writeDistinct(bytes.Clone(part)) })
+	for index := 0; index < len(recovered) && err == nil; index++ {
+		// The merger reads a part again during its next call.
+		err = recovered[index].VisitParts(MaxPartSize, func(part []byte) error { return writeDistinct(bytes.Clone(part)) })
+	}
+	return err
 }

@@ -21,6 +21,6 @@ func ComputeIfChanged[Result any](
 	}
 	// Only expiry, declared losses and erasures change sealed buckets.
 	key = append(key, buckets, summary.ExpiredBefore, summary.lossyRanges, r.State.Losses,
-		r.State.Erasures.GetLastNumber())
+		r.State.Erasures.GetRevision())
 	return query.ComputeOnce(&r.Request, key, compute)
 }

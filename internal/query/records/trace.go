@@ -73,7 +73,7 @@ func (r *Reader) streamLateSpans(ctx context.Context, output *query.ResponseStre
 	if r.Parameters.Err != nil {
 		return r.Parameters.Err
 	}
-	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, id, arrivals, recovery.MaxLag)
+	spans, covered, err := recovery.ReadLateSpans(ctx, &r.Request, id, 0, arrivals, recovery.MaxLag)
 	if err != nil {
 		return err
 	}

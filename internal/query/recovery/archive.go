@@ -48,6 +48,14 @@ func selectArchived(current *state.State, timeRange model.TimeRange) (_ model.Ti
 	return timeRange, timeRange.From >= timeRange.To
 }
 
+// getRecoverableFrom returns the earliest arrival time that the archive or, without one, the logs have.
+func getRecoverableFrom(current *state.State) model.Time {
+	if current.Archive.IsEnabled() {
+		return current.Archive.From
+	}
+	return current.GetLookbackStart().Add(current.Settings.Window)
+}
+
 // searchArchive returns the windows and the late spans of id in timeRange, which ends before the lookback.
 func searchArchive(
 	ctx context.Context, r *query.Request, id model.TraceID, timeRange model.TimeRange,

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"flowdedup/internal/assembly"
@@ -90,9 +91,8 @@ func FindNearestStart(
 	return nearest.start, err
 }
 
-// FindLateArrivals returns a range with the late spans of the archived trace that is nearest to hint. A late span
-// follows the trace's previous span by less than a window and a lookback, so a longer pause bounds them. Without such
-// a trace, the range has all arrivals.
+// FindLateArrivals returns a range with the late spans of the archived trace that is nearest to hint. Without
+// such a trace, the range has all arrivals.
 func FindLateArrivals(
 	ctx context.Context, r *query.Request, id model.TraceID, hint model.Time,
 ) (model.TimeRange, error) {
@@ -100,14 +100,28 @@ func FindLateArrivals(
 	if err != nil || !ListStartRanges(r, hint)[0].Contains(start) || start >= r.State.GetLookbackStart() {
 		return model.TimeRange{To: query.MaxTime}, err
 	}
+	window := model.TraceKey{ID: id, Start: start}
+	_, arrivals, err := locateWindowLateSpans(ctx, r, window, hint.Add(hintMargin), query.MaxTime)
+	return arrivals, err
+}
+
+// locateWindowLateSpans returns the late spans of window that arrived before maxTo, and a range that has them and ends
+// no earlier than minTo. A late span follows the window's previous span by less than a window and a lookback, so a
+// longer pause bounds them.
+func locateWindowLateSpans(
+	ctx context.Context, r *query.Request, window model.TraceKey, minTo, maxTo model.Time,
+) (assembly.LateSpans, model.TimeRange, error) {
 	settings := &r.State.Settings
 	maxPause := settings.Window + settings.Lookback + settings.EpochLength
-	for margin := hintMargin + settings.Window + maxPause; ; margin *= 4 {
-		arrivals := model.TimeRange{From: start, To: max(start, hint).Add(margin)}
-		late, _, err := locateLateSpans(ctx, r, id, arrivals, MaxLag)
-		if count := len(late.Positions); err != nil || count == 0 ||
-			settings.GetEpochStart(late.Positions[count-1].Epoch) < arrivals.To.Add(-maxPause) {
-			return arrivals, err
+	for length := 2 * maxPause; ; length *= 4 {
+		arrivals := model.TimeRange{From: window.Start.Add(settings.Window)}
+		// A long trace can have late spans in an archive whose start has passed the window.
+		from := max(arrivals.From, getRecoverableFrom(r.State))
+		arrivals.To = min(max(from.Add(length), minTo), maxTo)
+		late, _, err := locateLateSpans(ctx, r, window.ID, arrivals, MaxLag)
+		late = slices.DeleteFunc(late, func(record assembly.LateRecord) bool { return record.Window != window })
+		if err != nil || arrivals.To == maxTo || len(late) == 0 || late[len(late)-1].Arrival < arrivals.To.Add(-maxPause) {
+			return late, arrivals, err
 		}
 	}
 }
@@ -131,7 +145,7 @@ func ListArchivedWindows(
 		if err != nil {
 			return nil, err
 		}
-		if len(late.Positions) > 0 {
+		if len(late) > 0 {
 			state.LastArrival = arrivals.From
 		}
 		states = append(states, state)

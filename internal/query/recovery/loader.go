@@ -32,6 +32,8 @@ const (
 	// spanMemory is for the merger's search for copies, and positionMemory for a position and its state in a fetch.
 	spanMemory     = 64
 	positionMemory = 128
+	// lateRecordMemory counts a position, and an assembly.LateRecord twice.
+	lateRecordMemory = positionMemory + 2*56
 	// conversionFactor is the usual size of a trace in a response's buffer, relative to its stored size.
 	conversionFactor = 4
 )

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -73,7 +74,13 @@ func locateRecentWindows(
 // ReadWindow returns the earliest window that locateWindows finds and that is not released, or nil if there is none.
 func ReadWindow(ctx context.Context, r *query.Request, id model.TraceID, starts model.TimeRange) (*Window, error) {
 	window, err := readUnerasedWindow(ctx, r, id, starts)
-	if window != nil {
+	if window == nil || err != nil {
+		return nil, err
+	}
+	isErased, err := MatchLateSpans(ctx, r, r.GetErasures(), model.TraceKey{ID: id, Start: window.Start})
+	if isErased {
+		window.Spans = erasure.EraseTrace(window.Spans)
+	} else {
 		window.Spans = r.GetErasures().FilterTrace(window.Start, window.Spans)
 	}
 	return window, err
@@ -124,21 +131,23 @@ func refreshState(ctx context.Context, r *query.Request) error {
 	return err
 }
 
-// ReadLateSpans returns the late spans of id that arrived in the recoverable part of arrivals, and that part. It
-// includes all late spans of a window that is recoverable, except those of the last maxLag.
+// ReadLateSpans returns the late spans of id that arrived in the recoverable part of arrivals, in up to two traces, and
+// that part. It includes all late spans of a window that is recoverable, except those of the last maxLag. Unless start
+// is zero, it selects the window that opened then.
 func ReadLateSpans(
-	ctx context.Context, r *query.Request, id model.TraceID, arrivals model.TimeRange, maxLag time.Duration,
-) (spans stored.Trace, covered model.TimeRange, err error) {
+	ctx context.Context, r *query.Request, id model.TraceID, start model.Time, arrivals model.TimeRange,
+	maxLag time.Duration,
+) (spans []stored.Trace, covered model.TimeRange, err error) {
 	if err := r.State.RequireFormat(model.FormatVersion6, "reading late spans"); err != nil {
 		return spans, covered, query.NewError(http.StatusBadRequest, "%v", err)
 	}
 	for {
 		late, covered, err := locateLateSpans(ctx, r, id, arrivals, maxLag)
-		if err == nil && len(late.Positions) > 0 {
-			spans, err = loadSpans(ctx, r, newSpanSource(r), spanSet{id, late.Positions, late.SpanCount, true})
-			if err == nil {
-				spans, err = filterLateSpans(ctx, r, id, r.State.Settings.GetEpochStart(late.Positions[0].Epoch), spans)
-			}
+		late = slices.DeleteFunc(late, func(record assembly.LateRecord) bool {
+			return start != 0 && record.Window.Start != 0 && record.Window.Start != start
+		})
+		if err == nil {
+			spans, err = loadFilteredLateSpans(ctx, r, late, &covered)
 		}
 		if !errors.Is(err, assembly.ErrReleased) {
 			return spans, covered, err
@@ -147,6 +156,12 @@ func ReadLateSpans(
 			return spans, covered, err
 		}
 	}
+}
+
+// loadLateSpans requires records of one trace ID, and at least one.
+func loadLateSpans(ctx context.Context, r *query.Request, late assembly.LateSpans) (stored.Trace, error) {
+	positions, spanCount := late.ListPositions()
+	return loadSpans(ctx, r, newSpanSource(r), spanSet{late[0].Window.ID, positions, spanCount, true})
 }
 
 // locateLateSpans asks the owner for the recent part of arrivals, and the archive for the rest. covered starts after
@@ -170,13 +185,16 @@ func locateLateSpans(
 	recent := model.TimeRange{From: max(arrivals.From, progress.Known.From.Add(r.State.Settings.Window),
 		assembly.GetLatePositionsFrom(r.State))}
 	recent.To = max(min(arrivals.To, progress.Known.To), recent.From)
-	retainPositions := func(positionCount int) error {
+	retainRecords := func(recordCount int) error {
 		r.RecordProgress()
-		return r.RetainMemory(ctx, positionCount*positionMemory)
+		return r.RetainMemory(ctx, recordCount*lateRecordMemory)
 	}
 	covered = recent
 	if recent.From < recent.To {
-		late, err = r.Assembly.LocateLateSpans(ctx, id, recent, retainPositions)
+		late, err = r.Assembly.LocateLateSpans(ctx, id, recent, retainRecords)
+	}
+	if err == nil {
+		err = inferVersion6Windows(ctx, r, late)
 	}
 	older, isEmpty := selectArchived(r.State, model.TimeRange{From: arrivals.From, To: min(arrivals.To, recent.From)})
 	if err != nil || isEmpty {
@@ -194,9 +212,7 @@ func locateLateSpans(
 	for _, missed := range r.State.Archive.ListMissed(older) {
 		covered.From = min(missed.To, covered.To)
 	}
-	late.Positions = slices.Concat(archived.Positions, late.Positions)
-	late.SpanCount += archived.SpanCount
-	return late, covered, retainPositions(len(archived.Positions))
+	return slices.Concat(archived, late), covered, retainRecords(len(archived))
 }
 
 // pollLocations locates the windows of id that opened in starts until the result satisfies isCurrent. A node that has

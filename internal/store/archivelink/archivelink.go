@@ -56,10 +56,12 @@ type GroupEditor func(ctx context.Context, plan func(*registry.Writer) (registry
 type Config struct {
 	Archive Archive
 	Budgets Budgets
-	View    state.View
-	Gate    *priority.Gate
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// MatchLateSpans reports whether erasures select window by one of its late spans.
+	MatchLateSpans func(ctx context.Context, erasures *erasure.Set, window model.TraceKey) (bool, error)
+	View           state.View
+	Gate           *priority.Gate
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Service is what the shards that one node leads share.

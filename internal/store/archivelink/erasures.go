@@ -24,5 +24,8 @@ func (s *storer) isErased(ctx context.Context, t *target, data []byte, positionC
 			return err == nil, err
 		}
 	}
+	if t.window.MayHaveLateSpans && erasures.MayMatchFilter(t.Start) {
+		return s.MatchLateSpans(ctx, erasures, t.TraceKey)
+	}
 	return false, nil
 }

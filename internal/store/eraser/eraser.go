@@ -1,8 +1,8 @@
 // Package eraser removes the spans that the cluster's erasures select from this node's shards.
 //
-// Until then, the reads of a shard hide those spans (package erasure). An erasure is due once no log has them, and no
-// task can refer to a pack that may have them. The shard's leader then replaces those packs (replace.go), and records
-// the erasure's number. Each replica that has applied that number purges its own files.
+// Until then, the reads of a shard hide those spans (package erasure). An erasure is due once it has all its windows,
+// no log has them, and no task can refer to a pack that may have them. The shard's leader then replaces those packs
+// (replace.go), and records the erasure's number. Each replica that has applied that number purges its own files.
 //
 // A node remembers its purges only in memory. So it checks its files again after a restart, with whichever disk, and
 // after it has received a snapshot.
@@ -80,6 +80,9 @@ func (s *Service) advanceShard(ctx context.Context, id int, shard *shard) error 
 	due := slices.DeleteFunc(slices.Clone(s.view.GetState().Erasures.ListErasures()), func(e *model.Erasure) bool {
 		return e.Number <= progress.Number || e.WrittenBefore == 0 || e.WrittenBefore > freezableTo
 	})
+	if index := slices.IndexFunc(due, (*model.Erasure).IsSearching); index >= 0 {
+		due = due[:index]
+	}
 	if len(due) > 0 {
 		packCount, err := replacePacks(ctx, shard.Shard, s.client, &progress, due)
 		if err != nil {

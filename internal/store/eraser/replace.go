@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -23,10 +24,11 @@ const (
 
 // pass finds the packs that some erasures must replace.
 type pass struct {
-	shard  *registry.Shard
-	client *registry.Client
-	// erasures is set by selectPacks.
+	shard    *registry.Shard
+	client   *registry.Client
 	erasures *erasure.Set
+	// erasedLateParts has the trace ID of each pack with pinned late spans of an erased window. It has nothing else.
+	erasedLateParts map[registry.PackID]model.TraceID
 	// frozenBefore is above the time of every pack that can have erased spans.
 	frozenBefore model.Time
 	// hasErasedSpans is the set of the packs in which a lookup has found any, by their original IDs.
@@ -56,6 +58,7 @@ func replacePacks(
 	}
 	p := &pass{
 		shard: shard, client: client, frozenBefore: progress.FrozenBefore,
+		erasures: erasure.NewSet(due), erasedLateParts: map[registry.PackID]model.TraceID{},
 		hasErasedSpans: map[registry.PackID]bool{}, packs: map[registry.PackID]*pack{},
 	}
 	if err := p.selectPacks(ctx, due); err != nil {
@@ -67,7 +70,7 @@ func replacePacks(
 	for packCount = len(p.packs); len(p.packs) > 0; {
 		batch, err := p.takeLocations(ctx)
 		for index := 0; index < len(batch) && err == nil; index++ {
-			err = shard.ReplacePack(ctx, progress, batch[index], p.erasures)
+			err = shard.ReplacePack(ctx, progress, batch[index], p.getErasures(batch[index][0].GetPack()))
 		}
 		if err != nil {
 			return 0, err
@@ -86,23 +89,22 @@ func replacePacks(
 // be erased spans of an expired group, which no lookup finds. The lookups precede the scan of the references, so one of
 // the two notices a trace whenever it expires.
 func (p *pass) selectPacks(ctx context.Context, due []*model.Erasure) error {
-	p.erasures = erasure.NewSet(due)
 	for _, e := range due {
 		if err := p.checkErasure(ctx, e); err != nil {
 			return err
 		}
 	}
 	var lateParts []registry.Location
-	var lateIDs []model.TraceID
+	var lateWindows []model.TraceKey
 	err := p.shard.VisitReferences(ctx, func(snapshot *registry.Snapshot, page *registry.References) {
 		extents := snapshot.ListExtents(page.Present)
 		for index, location := range slices.Concat(page.Traces, page.LateParts) {
 			p.addReference(location.GetPack(), page.Present[index].GetPack(), extents[index])
 		}
-		lateParts, lateIDs = append(lateParts, page.LateParts...), append(lateIDs, page.LateIDs...)
+		lateParts, lateWindows = append(lateParts, page.LateParts...), append(lateWindows, page.LateWindows...)
 	})
 	if err == nil {
-		p.erasures, err = p.buildSet(ctx, due, slices.Compact(lateIDs))
+		err = p.selectLateParts(ctx, lateParts, lateWindows)
 	}
 	if err == nil {
 		err = readBatches(ctx, p.shard, lateParts, p.checkLocations)
@@ -113,23 +115,34 @@ func (p *pass) selectPacks(ctx context.Context, due []*model.Erasure) error {
 	return readBatches(ctx, p.shard, slices.SortedFunc(maps.Values(p.packs), compareTimes), checkExtents)
 }
 
-// buildSet returns due, and an erasure of those of lateIDs whose windows a filter has matched, in any shard.
-func (p *pass) buildSet(ctx context.Context, due []*model.Erasure, lateIDs []model.TraceID) (*erasure.Set, error) {
-	ofLateSpans := &model.Erasure{Time: due[len(due)-1].Time}
-	if slices.ContainsFunc(due, func(e *model.Erasure) bool { return e.Filter != "" }) {
-		for _, id := range lateIDs {
-			callContext, cancel := context.WithTimeout(ctx, callTimeout)
-			isErased, err := p.client.HasErasedWindow(callContext, id)
-			cancel()
-			if err != nil {
-				return nil, err
-			}
-			if isErased {
-				ofLateSpans.TraceIDs = append(ofLateSpans.TraceIDs, id)
+// selectLateParts fills p.erasedLateParts. windows has the window of each of parts, which may be stored in any shard.
+func (p *pass) selectLateParts(ctx context.Context, parts []registry.Location, windows []model.TraceKey) error {
+	isErased := false
+	for index, window := range windows {
+		if index == 0 || window != windows[index-1] {
+			if isErased = p.erasures.SelectsWindow(window); !isErased && p.erasures.MayMatchFilter(window.Start) {
+				callContext, cancel := context.WithTimeout(ctx, callTimeout)
+				match, err := p.client.MatchStoredWindow(callContext, window, p.erasures)
+				cancel()
+				if err != nil {
+					return err
+				}
+				isErased = match.IsErased
 			}
 		}
+		if isErased {
+			p.erasedLateParts[parts[index].GetPack()] = window.ID
+		}
 	}
-	return erasure.NewSet(append(slices.Clip(due), ofLateSpans)), nil
+	return nil
+}
+
+// getErasures returns the erasures that apply to the content of a pack.
+func (p *pass) getErasures(pack registry.PackID) *erasure.Set {
+	if id, isErased := p.erasedLateParts[pack]; isErased {
+		return erasure.NewSet([]*model.Erasure{{Time: math.MaxInt64, TraceIDs: []model.TraceID{id}}})
+	}
+	return p.erasures
 }
 
 // readBatches calls read with a new snapshot for each batch of items.
@@ -173,6 +186,12 @@ func (p *pass) checkErasure(ctx context.Context, e *model.Erasure) error {
 			p.checkCopies(snapshot, snapshot.LookupTraces(ids))
 		})
 	}
+	err := readBatches(ctx, p.shard, e.Windows, func(snapshot *registry.Snapshot, windows []model.TraceKey) {
+		p.checkCopies(snapshot, snapshot.LookupWindows(windows))
+	})
+	if err != nil {
+		return err
+	}
 	parsed, err := filter.ParseConcealed(e.Filter)
 	for end, isFirst := uint64(0), true; err == nil && (isFirst || end > 0); isFirst = false {
 		err = p.shard.ReadUnerased(ctx, func(snapshot *registry.Snapshot) {
@@ -193,7 +212,7 @@ func (p *pass) checkCopies(snapshot *registry.Snapshot, traces []registry.Placem
 func (p *pass) checkLocations(snapshot *registry.Snapshot, locations []registry.Location) {
 	for _, location := range locations {
 		if id := location.GetPack(); id.GetTime() < p.frozenBefore && !p.hasErasedSpans[id] {
-			p.hasErasedSpans[id] = snapshot.HasErasedContent(location, p.erasures)
+			p.hasErasedSpans[id] = snapshot.HasErasedContent(location, p.getErasures(id))
 		}
 	}
 }

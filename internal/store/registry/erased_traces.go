@@ -2,38 +2,66 @@ package registry
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
+	"errors"
 
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/model"
 )
 
-var hasErasedWindowMethod = newReadMethod[model.TraceID, bool]("registry.HasErasedWindow")
-
-// HasErasedWindow reports whether an erasure selects a stored window of id. That makes it select the late spans of id
-// too, which need not match its filter.
-func (c *Client) HasErasedWindow(ctx context.Context, id model.TraceID) (bool, error) {
-	var isErased atomic.Bool
-	err := c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) error {
-		isFound, err := callShard(ctx, c, hasErasedWindowMethod, shard, id)
-		isErased.CompareAndSwap(false, isFound)
-		return err
-	})
-	return isErased.Load(), err
+// StoredMatch is what the stored copies of a window show of its erasure.
+type StoredMatch struct {
+	// IsErased is true if a copy is selected, or has been erased. Its late spans are then erased too.
+	IsErased bool
+	// HasContent is true if a copy has something that an erasure removes.
+	IsStored, HasContent bool
 }
 
-func (s *traceSnapshot) hasErasedWindow(id model.TraceID) bool {
-	locations := s.resolveLocations(s.LookupTraces([]model.TraceID{id})[0].ListLocations())
-	return slices.ContainsFunc(locations, func(location Location) bool {
-		if location.isErased {
-			return true
+// MatchStoredWindow compares the stored copies of window, as they are on disk, with erasures.
+func (c *Client) MatchStoredWindow(
+	ctx context.Context, window model.TraceKey, erasures *erasure.Set,
+) (match StoredMatch, _ error) {
+	memberships, err := c.FindTrace(ctx, window.ID)
+	isRead := map[model.Shard]bool{}
+	for index := 0; index < len(memberships) && err == nil && !match.IsErased && !match.HasContent; index++ {
+		if member := memberships[index].Member; member.Trace == window && !isRead[c.getShard(member.Record)] {
+			isRead[c.getShard(member.Record)] = true
+			err = c.matchCopy(ctx, c.getShard(member.Record), window, erasures, &match)
 		}
-		isErased, err := s.erasures.SelectsTrace(location.start, s.openUnerasedTrace(location))
-		s.recordError(err)
-		return isErased
+	}
+	if err == nil && match == (StoredMatch{IsStored: true}) && !c.view.GetState().AllowsFormat(model.FormatVersion7) {
+		match.IsErased, err = c.hasVersion6ErasedWindow(ctx, window.ID)
+	}
+	return match, err
+}
+
+// matchCopy updates match from the copy of window in shard, unless that has expired.
+func (c *Client) matchCopy(
+	ctx context.Context, shard model.Shard, window model.TraceKey, erasures *erasure.Set, match *StoredMatch,
+) error {
+	trace := c.openUnerasedTrace(ctx, shard, window, func(part *tracePart) {
+		match.IsStored, match.IsErased = true, match.IsErased || part.IsErased
 	})
+	err := trace.VisitStoredParts(maxRowsSize, func(part []byte) error {
+		match.IsErased = match.IsErased || erasures.SelectsPart(window.Start, part)
+		match.HasContent = match.HasContent || len(erasure.RemoveContent(part)) < len(part)
+		return nil
+	})
+	if errors.Is(err, ErrExpired) && !match.HasContent {
+		return nil
+	}
+	return err
+}
+
+// locateUnerased is Locate for the copy that has the most content. A link copies an erased window from the archive
+// without its content, although the shard's earlier copy may still have that.
+func (p Placements) locateUnerased(start model.Time) (location Location, isFound bool) {
+	for index := range p {
+		if p[index].Member.Trace.Start == start && (!isFound || p[index].location.size > location.size) {
+			location, isFound = p[index].location, true
+		}
+	}
+	return location, isFound
 }
 
 // HasErasedContent reports whether erasures select the trace at location, and it has something for them to remove.

@@ -2,12 +2,10 @@ package registry
 
 import (
 	"context"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"flowdedup/internal/cluster/transport"
-	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/model"
 )
 
@@ -30,6 +28,8 @@ type LatePart struct {
 type lateQuery struct {
 	ID    model.TraceID
 	Lower []byte
+	// IsUnerased is false only in a call from a build of format version 6.
+	IsUnerased bool
 }
 
 var (
@@ -74,29 +74,24 @@ func (m *machine) pinLateSpans(row lateRow) commandResult {
 	return commandResult{Rejection: rejection}
 }
 
-// readLatePart reads the value of a row. For an erasure, the part is a trace that opened with its first arrival.
-func (d *decoder) readLatePart() (arrivals model.TimeRange, _ Location) {
-	arrivals = model.TimeRange{From: d.readTime(), To: d.readTime()}
-	return arrivals, d.readTraceLocation(arrivals.From)
+// readLateKey reads the key of a row, up to its hash.
+func (d *decoder) readLateKey() (bucket model.Time, window model.TraceKey) {
+	return d.readTime(), model.TraceKey{ID: d.readID(), Start: d.readTime()}
 }
 
-// VisitLateParts passes the pinned late spans of id to visit. Parts may have spans in common.
+// readLatePart reads the value of a row. A filter applies to the part if all of its spans arrived before the erasure.
+func (d *decoder) readLatePart() (arrivals model.TimeRange, _ Location) {
+	arrivals = model.TimeRange{From: d.readTime(), To: d.readTime()}
+	return arrivals, d.readTraceLocation(arrivals.To - 1)
+}
+
+// VisitLateParts passes the pinned late spans of id to visit. Parts may have spans in common. The caller must apply the
+// erasures that select their windows.
 func (c *Client) VisitLateParts(ctx context.Context, id model.TraceID, visit func(LatePart) error) error {
-	erasures := c.erasures.GetSet(c.view.GetState().Erasures, 0)
-	hasErasedWindow := sync.OnceValues(func() (bool, error) { return c.HasErasedWindow(ctx, id) })
-	for query := (lateQuery{ID: id, Lower: newKey(pinnedLateTable)}); len(query.Lower) > 0; {
+	for query := (lateQuery{ID: id, Lower: newKey(pinnedLateTable), IsUnerased: true}); len(query.Lower) > 0; {
 		result, err := callShard(ctx, c, listLatePartsMethod, c.getLateShard(id), query)
 		for index := 0; index < len(result.Items) && err == nil; index++ {
-			part, isErased := result.Items[index], false
-			if erasures.MayMatchFilter(part.Arrivals.From) {
-				isErased, err = hasErasedWindow()
-			}
-			if isErased {
-				part.Data = erasure.RemoveContent(part.Data)
-			}
-			if err == nil {
-				err = visit(part)
-			}
+			err = visit(result.Items[index])
 		}
 		if err != nil {
 			return err
@@ -108,6 +103,9 @@ func (c *Client) VisitLateParts(ctx context.Context, id model.TraceID, visit fun
 
 // listLateParts seeks to the ID in each bucket that has parts.
 func (s *Snapshot) listLateParts(query lateQuery) (result page[LatePart]) {
+	if query.IsUnerased {
+		s.erasures = nil
+	}
 	size := 0
 	for lower := key(query.Lower); lower != nil; {
 		from := lower
@@ -117,7 +115,7 @@ func (s *Snapshot) listLateParts(query lateQuery) (result page[LatePart]) {
 				result.Next = append(newKey(pinnedLateTable), rowKey.data...)
 				return false
 			}
-			bucket, trace := rowKey.readTime(), model.TraceKey{ID: rowKey.readID(), Start: rowKey.readTime()}
+			bucket, trace := rowKey.readLateKey()
 			if order := trace.ID.Compare(query.ID); order != 0 {
 				lower = newKey(pinnedLateTable).addTime(bucket + model.Time(max(order, 0))).addID(query.ID)
 				return false

@@ -28,6 +28,8 @@ type tracePart struct {
 	TotalSize int
 	// Copy identifies the stored bytes. A shard can hold several copies of a trace, which may be encoded differently.
 	Copy []byte
+	// IsErased is true if an erasure has removed the content of the copy.
+	IsErased bool `cbor:",omitempty"`
 }
 
 var errCopyChanged = errors.New("another copy of the trace was stored or expired during the read")
@@ -42,7 +44,7 @@ func (l Location) getInlinePart() Location {
 
 // getTracePart returns nil if the trace is not stored.
 func (s *traceSnapshot) getTracePart(start traceOffset) *tracePart {
-	whole, isFound := s.LocateTrace(start.Trace)
+	whole, isFound := s.LookupTraces([]model.TraceID{start.Trace.ID})[0].locateUnerased(start.Trace.Start)
 	if !isFound || start.Offset < 0 {
 		return nil
 	}
@@ -51,7 +53,7 @@ func (s *traceSnapshot) getTracePart(start traceOffset) *tracePart {
 		return nil
 	}
 	present := s.resolveLocations([]Location{whole})[0]
-	return &tracePart{Data: data, TotalSize: totalSize, Copy: appendLocation(nil, present)}
+	return &tracePart{Data: data, TotalSize: totalSize, Copy: appendLocation(nil, present), IsErased: present.isErased}
 }
 
 // newTraceVisitor returns a function that passes the traces of successive pages to visit. open receives the index
@@ -134,6 +136,14 @@ func (c *Client) openTrace(
 	if len(inlinePart) > 0 {
 		return stored.Trace{Data: inlinePart}
 	}
+	erasures := c.erasures.GetSet(c.view.GetState().Erasures, 0)
+	return erasures.FilterTrace(trace.Start, c.openUnerasedTrace(ctx, shard, trace, func(*tracePart) {}))
+}
+
+// openUnerasedTrace returns the copy of trace in shard as it is stored. Its reads pass each part to observePart.
+func (c *Client) openUnerasedTrace(
+	ctx context.Context, shard model.Shard, trace model.TraceKey, observePart func(*tracePart),
+) stored.Trace {
 	var previousCopy []byte
 	readAt := func(offset int) ([]byte, int, error) {
 		part, err := callShard(ctx, c, getTracePartMethod, shard, traceOffset{Trace: trace, Offset: offset})
@@ -143,10 +153,10 @@ func (c *Client) openTrace(
 		if offset > 0 && !bytes.Equal(part.Copy, previousCopy) {
 			return nil, 0, errCopyChanged
 		}
+		observePart(part)
 		previousCopy = part.Copy
 		reportProgress(ctx)
 		return part.Data, part.TotalSize, nil
 	}
-	erasures := c.erasures.GetSet(c.view.GetState().Erasures, 0)
-	return erasures.FilterTrace(trace.Start, stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: readAt})
+	return stored.Trace{ResizeReservation: NewSpanReservation(ctx), ReadAt: readAt}
 }

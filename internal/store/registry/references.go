@@ -86,8 +86,8 @@ func (s *packSnapshot) HasBytesAt(pack PackID, offset int) (hasBytes bool) {
 type References struct {
 	// Traces and LateParts are original locations, and Present has where they are now, in that order.
 	Traces, LateParts, Present []Location
-	// LateIDs has the trace ID of each of LateParts.
-	LateIDs []model.TraceID
+	// LateWindows has the window of each of LateParts.
+	LateWindows []model.TraceKey
 	// OtherPacks has the packs of shapes and of the search index.
 	OtherPacks []PackID
 }
@@ -167,8 +167,8 @@ func (s *Snapshot) addReferences(t table, rowKey, value *decoder, page *Referenc
 		}
 	case pinnedLateTable:
 		_, location := value.readLatePart()
-		rowKey.readTime()
-		page.LateParts, page.LateIDs = append(page.LateParts, location), append(page.LateIDs, rowKey.readID())
+		_, window := rowKey.readLateKey()
+		page.LateParts, page.LateWindows = append(page.LateParts, location), append(page.LateWindows, window)
 	case searchTable:
 		var segment SearchSegment
 		s.decodeValue(value.data, &segment)

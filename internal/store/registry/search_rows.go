@@ -131,7 +131,7 @@ func (s *traceSnapshot) VisitTraces(traces []model.TraceKey, visit func(index in
 	var indexes []int
 	var locations []Location
 	for index, placements := range s.LookupWindows(traces) {
-		if location, isFound := placements.Locate(traces[index].Start); isFound {
+		if location, isFound := placements.locateUnerased(traces[index].Start); isFound {
 			indexes, locations = append(indexes, index), append(locations, location)
 		}
 	}

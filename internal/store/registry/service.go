@@ -71,6 +71,8 @@ func New(config Config) *Service {
 	handleUnqueuedRead(s, t, listKeptMethod, (*Snapshot).listKeptTraces)
 	handleRead(s, t, listTrafficMethod, (*Snapshot).listTraffic)
 	handleRead(s, t, hasErasedWindowMethod, (*Snapshot).hasErasedWindow)
+	handleRead(s, t, listLateWindowsMethod, (*Snapshot).listLateWindows)
+	handleRead(s, t, listUnmarkedMethod, (*Snapshot).listUnmarkedWindows)
 	handleRead(s, t, listLatePartsMethod, (*Snapshot).listLateParts)
 	if config.Metrics != nil {
 		config.Metrics.MustRegister(newCollector(s))

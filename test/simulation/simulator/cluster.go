@@ -161,7 +161,7 @@ func (s *server) startNode() {
 		Host: s.startHost(), ID: s.id, Directory: dataDirectory, Machine: string(s.id), Zone: s.zone, Listen: s.addresses,
 		Seeds: []string{"n0:4", "n1:4", "n2:4"}, Settings: c.Settings, ExpectedNodeCount: c.NodeCount,
 		MaxSiblingCount: &c.MaxSiblingCount, DurationThresholds: c.DurationThresholds,
-		Limits: model.Limits{Retention: c.Retention},
+		Limits: model.Limits{Retention: c.Retention}, ArchiveRetention: c.ArchiveRetention,
 
 		MemoryBudget: 1 << 30, DiskBudget: 1 << 34, IsInsecure: true, Gate: c.startProcessor(started.id),
 		Logger: slog.New(rowFileChecker{c.logger.Handler(), s}).With("on", s.id), Metrics: prometheus.NewRegistry(),

@@ -54,7 +54,7 @@ func main() {
 	nodeCount := flag.Int("nodes", 0, "number of nodes; 0 draws a small cluster")
 	faults := flag.String("faults", "mixed",
 		"fault schedule: mixed, partial-partition, overload, slow-machine, busy-failover, archive, agents, "+
-			"faulty-holders or personal-data")
+			"faulty-holders, personal-data or erasure")
 	flag.Parse()
 	injectFaults := map[string]func(*cluster){
 		"mixed": (*cluster).injectFaults, "partial-partition": (*cluster).injectLongPartialPartition,
@@ -62,6 +62,7 @@ func main() {
 	runLoad := map[string]func(uint64, *slog.Logger){
 		"overload": runOverload, "slow-machine": runSlowMachine, "busy-failover": runBusyFailover, "archive": runArchive,
 		"agents": runAgents, "faulty-holders": runFaultyHolders, "personal-data": runPersonalData,
+		"erasure": runErasureModel,
 	}[*faults]
 	seed, err := strconv.ParseUint(flag.Arg(0), 10, 64)
 	if err != nil || injectFaults == nil && runLoad == nil ||

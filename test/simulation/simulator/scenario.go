@@ -42,8 +42,9 @@ type scenario struct {
 	Retention time.Duration
 	// WorkCosts has the processor time for one unit of each kind of work. Other work takes none.
 	WorkCosts map[string]time.Duration
-	// Archive is nil without an archive.
-	Archive *sharedArchive
+	// Archive is nil without an archive. An ArchiveRetention of zero is the default.
+	Archive          *sharedArchive
+	ArchiveRetention time.Duration
 	// Agents is nil if the clients send directly.
 	Agents *agentScenario
 }
