@@ -1,4 +1,4 @@
-# An OpenTelemetry Collector on an application host, for those who cannot run `flowdedup agent`. It masks nothing.
+# An OpenTelemetry Collector on an application host, for those who cannot run `flowdedup agent`.
 # It has no queue, no batching and no retries, so each SDK gets the cluster's answer and retries by itself. A queue or
 # a batch processor would acknowledge spans that are not saved, and let one limited service block the others.
 receivers:
@@ -16,6 +16,9 @@ exporters:
     endpoint: dns:///${env:FLOWDEDUP_ENDPOINT}
     balancer_name: round_robin
     compression: zstd
+    # The node masks card numbers before it logs the request, whatever the cluster's setting `mask`.
+    headers:
+      flowdedup-mask: card-numbers
     # This exceeds the 8 s after which a node answers that it could not confirm a request.
     timeout: 9s
     # Without pings, a paused or powered-off node keeps its share of the requests.

@@ -51,6 +51,8 @@ type export struct {
 	memory      reservation
 	compression otlp.Compression
 	isJSON      bool
+	// isMaskingRequested is true if the request has the header flowdedup-mask.
+	isMaskingRequested bool
 	// declaredSize is the size of the complete payload, or negative if it is unknown.
 	declaredSize int
 	// StartAppend gets encoded if that has data, and otherwise payload. Their buffers come from memory.
@@ -115,6 +117,9 @@ func (r *Receiver) admitExport(e *export, client *admission.Client, header grpcs
 	arrivalDeadline, err := strconv.ParseInt(cmp.Or(header.ArrivalDeadline, "0"), 10, 64)
 	if err != nil {
 		return fmt.Errorf("%s is %.40q, but must be an integer", agentapi.DeadlineHeader, header.ArrivalDeadline)
+	}
+	if e.isMaskingRequested = header.Mask != ""; e.isMaskingRequested && header.Mask != "card-numbers" {
+		return fmt.Errorf("flowdedup-mask is %.40q, expected card-numbers", header.Mask)
 	}
 	if err := r.budget.admitRequest(&e.memory); err != nil {
 		return err

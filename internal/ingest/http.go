@@ -74,6 +74,7 @@ func (h *httpHandler) setRequest(request *http.Request) {
 	h.request, h.routeError, h.contentTypeError = request, checkRoute(request), nil
 	h.header.Encoding, h.header.Authorization = request.Header.Get("Content-Encoding"), request.Header.Get("Authorization")
 	h.header.HasOnLimit = request.Header.Get("Flowdedup-On-Limit") != ""
+	h.header.Mask = request.Header.Get("Flowdedup-Mask")
 	contentType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
 	h.isJSON = contentType == jsonContentType
 	if !h.isJSON && contentType != protobufContentType {

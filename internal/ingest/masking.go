@@ -8,16 +8,16 @@ import (
 	"flowdedup/internal/otlp/summary"
 )
 
-func (r *Receiver) getMasker() *mask.Masker {
+func (r *Receiver) getMasker(isRequested bool) *mask.Masker {
 	if r.config.GetMasker == nil {
 		return nil
 	}
-	return r.config.GetMasker()
+	return r.config.GetMasker(isRequested)
 }
 
 // findReplacements is otlp.Scanner.FindReplacements.
 func (r *Receiver) findReplacements(record *columns.Record, dictionary *otlp.Dictionary) *otlp.Replacements {
-	if masker := r.getMasker(); masker != nil {
+	if masker := r.getMasker(false); masker != nil {
 		return masker.FindReplacements(record, dictionary)
 	}
 	return nil
@@ -25,7 +25,7 @@ func (r *Receiver) findReplacements(record *columns.Record, dictionary *otlp.Dic
 
 // needsMasking follows a successful decoder.Summarize.
 func (r *Receiver) needsMasking(decoder *frame.Decoder) bool {
-	masker := r.getMasker()
+	masker := r.getMasker(false)
 	return masker != nil && !masker.FindReplacements(decoder.GetRecord()).IsEmpty()
 }
 
@@ -34,7 +34,7 @@ func (r *Receiver) needsMasking(decoder *frame.Decoder) bool {
 func (e *export) maskRequest(
 	request []byte, result otlp.ScanResult, batch *summary.Batch,
 ) (masked []byte, _ otlp.ScanResult, err error) {
-	masker := e.receiver.getMasker()
+	masker := e.receiver.getMasker(e.isMaskingRequested)
 	if masker == nil {
 		return request, result, nil
 	}

@@ -90,8 +90,9 @@ type Config struct {
 	GetLoad func() admission.Load
 	// GetTime returns cluster time.
 	GetTime func() model.Time
-	// GetMasker, unless nil, returns the masker for every request, or nil. It must be cheap.
-	GetMasker func() *mask.Masker
+	// GetMasker, unless nil, returns the masker for a request, or nil. It must be cheap. isRequested is true if the
+	// request has the header flowdedup-mask.
+	GetMasker func(isRequested bool) *mask.Masker
 	// FindRejections, unless nil, is usage.Meter.RecordRequest.
 	FindRejections func(requestSize int, batch *summary.Batch) usage.Rejection
 	// RecordRejection, which FindRejections requires, precedes each answer that rejects spans by a service's limit.

@@ -94,7 +94,8 @@ func TestCollectorExamplePassesOnTheClustersAnswer(t *testing.T) {
 	defer func() { require.NoError(t, collector.Stop()) }()
 	postSpan := func(service string) (statusCode int) {
 		body := fmt.Sprintf(`{"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":%q}}]},
-			"scopeSpans":[{"spans":[{"traceId":"%032x","spanId":"0102030405060708"}]}]}]}`, service, len(service))
+			"scopeSpans":[{"spans":[{"traceId":"%032x","spanId":"0102030405060708","name":"pay 4111111111111111"}]}]}]}`,
+			service, len(service))
 		harness.WaitUntil(t, func(context.Context) error {
 			response, err := http.Post("http://"+address+"/v1/traces", "application/json", strings.NewReader(body))
 			if err != nil {
@@ -106,7 +107,9 @@ func TestCollectorExamplePassesOnTheClustersAnswer(t *testing.T) {
 		return statusCode
 	}
 	require.Equal(t, []int{http.StatusServiceUnavailable, http.StatusOK}, []int{postSpan("batch"), postSpan("checkout")})
-	require.Len(t, cluster.ReadSealedRecords(start, cluster.WaitUntilTime(time.Now())), 1)
+	records := cluster.ReadSealedRecords(start, cluster.WaitUntilTime(time.Now()))
+	require.Len(t, records, 1)
+	require.Equal(t, "pay ****************", records[0].RootName)
 	node.Stop()
 	require.Equal(t, http.StatusServiceUnavailable, postSpan("checkout"))
 }

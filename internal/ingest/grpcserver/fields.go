@@ -14,6 +14,7 @@ import (
 type requestFields struct {
 	method, path, contentType, encoding, deadline, replay, authorization string
 	timeout                                                              time.Duration
+	mask                                                                 string
 	hasOnLimit                                                           bool
 	// size is that of SETTINGS_MAX_HEADER_LIST_SIZE.
 	size int
@@ -38,6 +39,8 @@ func (r *requestFields) addField(field hpack.HeaderField) {
 		r.deadline = field.Value
 	case agentapi.ReplayHeader:
 		r.replay = field.Value
+	case "flowdedup-mask":
+		r.mask = field.Value
 	case "flowdedup-on-limit":
 		r.hasOnLimit = true
 	}

@@ -113,7 +113,7 @@ func (c *connection) startCall(request *request, fields *requestFields) (Call, e
 		return nil, status.Error(codes.InvalidArgument, "the request has no message")
 	}
 	return c.handler.StartCall(Header{
-		Method: fields.path, Encoding: fields.encoding, Timeout: fields.timeout,
+		Method: fields.path, Encoding: fields.encoding, Timeout: fields.timeout, Mask: fields.mask,
 		Authorization: fields.authorization, ArrivalDeadline: fields.deadline, Replay: fields.replay,
 		HasOnLimit: fields.hasOnLimit, RemoteAddress: c.remoteAddress, TLS: c.tls, Grant: &c.grant, Caller: request,
 	})

@@ -31,6 +31,8 @@ type Header struct {
 	// Encoding is the grpc-encoding header.
 	Encoding      string
 	Authorization string
+	// Mask is the value of the header flowdedup-mask.
+	Mask string
 	// HasOnLimit is true if the request has the obsolete header flowdedup-on-limit.
 	HasOnLimit bool
 	// RemoteAddress is "host:port".
