@@ -78,7 +78,13 @@ func TestAuditLogNamesTheClientOfEachChangeAndEachReadOfSpans(t *testing.T) {
 		return strings.Count(string(log), `msg="change request" client=admin`) == 2
 	}, time.Minute, 50*time.Millisecond)
 
+	preview := append([]string{"erase", "--dry-run", "--where", filter}, admin...)
+	harness.RunCommand(t, preview...)
+	require.Equal(t, []auditLine{{string(node.ID), "read", "admin", "POST", "/api/v1/erasures/preview", nil, nil, 0}},
+		takeAuditLines(t, path))
+
 	require.NoError(t, os.Mkdir(path, 0o700))
+	requireCommandFailure(t, "write to the audit log", preview...)
 	statusCode, body := node.TryGet(t.Context(), "/api/v1/traces/"+id)
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	require.Contains(t, body, "write to the audit log")

@@ -24,6 +24,8 @@ const (
 	anonymousClient = "anonymous"
 	// maxBodySize is the size of the largest request that a route accepts.
 	maxBodySize = 64 << 10
+	// erasurePreviewRoute is a read whose filter is in its body.
+	erasurePreviewRoute = "POST /api/v1/erasures/preview"
 )
 
 // spanlessRoutes lists the reads that return no part of a span but the name of its service. Every other read is
@@ -63,7 +65,7 @@ type line struct {
 
 // RecordRequest precedes the handling of request, which must not be served after an error. recordStatus follows it.
 func (l *Log) RecordRequest(request *http.Request) (recordStatus func(statusCode int), _ error) {
-	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+	if request.Method != http.MethodGet && request.Method != http.MethodHead && request.Pattern != erasurePreviewRoute {
 		var body bytes.Buffer
 		request.Body = io.NopCloser(io.TeeReader(io.LimitReader(request.Body, maxBodySize+1), &body))
 		return func(statusCode int) { l.recordChange(request, body.Bytes(), statusCode) }, nil
