@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"flowdedup/internal/platform/host"
@@ -14,6 +15,9 @@ import (
 
 // statusTimeout exceeds the time in which a working node answers, even without a quorum.
 const statusTimeout = 15 * time.Second
+
+// nodeStartTimeout is how long --wait tolerates a node whose API port is closed.
+const nodeStartTimeout = 30 * time.Second
 
 type statusCommand struct {
 	apiFlags
@@ -39,22 +43,19 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func (c *statusCommand) fetchStatus(ctx context.Context) (*api.Status, error) {
-	client, lastReason := c.newClient(), ""
+	client, lastReason, answeredAt := c.newClient(), "", time.Now()
 	for {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := client.GetStatus(requestContext)
 		cancel()
-		if err != nil || !c.Wait {
+		reason := "the node's API port is closed"
+		if !c.Wait || err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || time.Since(answeredAt) > nodeStartTimeout) {
 			return status, err
 		}
-		// A rolling restart that adds the export endpoint is what repairs the export.
-		isHealthy := status.Health == api.HealthOK || status.IsOnlyExportDegraded
-		if isHealthy && !status.IsCatchingUp {
-			return status, nil
-		}
-		reason := "the cluster is catching up"
-		if !isHealthy {
-			reason = fmt.Sprintf("the health is %q", status.Health)
+		if err == nil {
+			if reason, answeredAt = describeWait(status), time.Now(); reason == "" {
+				return status, nil
+			}
 		}
 		if reason != lastReason {
 			fmt.Fprintf(os.Stderr, "Waiting while %s.\n", reason)
@@ -64,4 +65,16 @@ func (c *statusCommand) fetchStatus(ctx context.Context) (*api.Status, error) {
 			return nil, err
 		}
 	}
+}
+
+// describeWait returns the reason for which --wait continues, or "".
+func describeWait(status *api.Status) string {
+	switch {
+	// A rolling restart that adds the export endpoint is what repairs the export.
+	case status.Health != api.HealthOK && !status.IsOnlyExportDegraded:
+		return fmt.Sprintf("the health is %q", status.Health)
+	case status.IsCatchingUp:
+		return "the cluster is catching up"
+	}
+	return ""
 }

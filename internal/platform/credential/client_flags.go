@@ -45,7 +45,7 @@ func (f ClientFlags) Load() (config *tls.Config, token string, err error) {
 		}
 		config.Certificates = []tls.Certificate{certificate}
 	}
-	token, err = ReadText(f.TokenFile)
+	token, err = ReadToken(f.TokenFile)
 	return config, token, err
 }
 

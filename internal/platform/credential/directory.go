@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"os"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Names of the files in a credential directory. The first three are those of a Kubernetes TLS secret.
@@ -45,12 +48,24 @@ func ReadAuthorities(path string) ([]*x509.Certificate, *x509.CertPool, error) {
 	return authorities, pool, nil
 }
 
-// ReadText returns the content of path without a byte order mark and surrounding white space. An empty path
-// gives an empty result.
+// ReadText returns the content of path, decoded by its byte order mark and without surrounding white space. An
+// empty path gives an empty result.
 func ReadText(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
 	content, err := os.ReadFile(path)
-	return strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")), err
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
+	return strings.TrimSpace(string(content)), err
+}
+
+// ReadToken is ReadText for a bearer token. Its error never quotes the file.
+func ReadToken(path string) (string, error) {
+	token, err := ReadText(path)
+	if strings.ContainsFunc(token, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return "", fmt.Errorf("the token in %s must be one line of printable ASCII characters", path)
+	}
+	return token, err
 }

@@ -76,6 +76,15 @@ func diagnoseWithoutQuorum(status *api.Status, state *state.State, hasLeader boo
 	}
 }
 
+func describeCopyRepair(current *state.State) string {
+	count := len(slices.DeleteFunc(current.ListMembers(), func(member *state.Member) bool { return member.IsDraining }))
+	if count < state.GroupSize {
+		return fmt.Sprintf("Copies need %d nodes that are not drained, but the cluster has %d. "+
+			"Add a node, or run `flowdedup node undrain`.", state.GroupSize, count)
+	}
+	return "Copies are restored automatically."
+}
+
 // diagnoseCluster sets the Health, Summary and Problems of status from the leader's description.
 func diagnoseCluster(status *api.Status, cluster *state.ClusterStatus, state *state.State) {
 	status.Health = api.HealthOK
@@ -104,7 +113,7 @@ func diagnoseCluster(status *api.Status, cluster *state.ClusterStatus, state *st
 			"Nodes %q exchange calls with some peers only through a third node.", cluster.CutOffNodes)
 	}
 	if cluster.DegradedStreamCount+cluster.DegradedGroupCount > 0 {
-		addProblem(status, "Copies are restored automatically. Stop no other node and replace no other disk until then.",
+		addProblem(status, describeCopyRepair(state)+" Stop no other node and replace no other disk until then.",
 			"%d streams or checkpoints and %d Raft groups may lack a copy.",
 			cluster.DegradedStreamCount, cluster.DegradedGroupCount)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/query/api"
 )
@@ -66,4 +67,11 @@ func TestDiagnosisNamesCauseAndRemedy(t *testing.T) {
 		diagnoseCluster(status, &testCase.cluster, state)
 		require.Regexp(t, pattern, fmt.Sprintf("%s %s %v", status.Health, status.Summary, status.Problems))
 	}
+}
+
+func TestCopiesAreRestoredOnlyWithEnoughNodes(t *testing.T) {
+	current := statetest.NewState(t, 3)
+	require.Equal(t, "Copies are restored automatically.", describeCopyRepair(current))
+	current.ListMembers()[0].IsDraining = true
+	require.Contains(t, describeCopyRepair(current), "has 2. Add a node, or run `flowdedup node undrain`.")
 }

@@ -12,7 +12,7 @@ type CredentialFiles struct {
 func (f CredentialFiles) LoadCredentials(config *Config) (err error) {
 	f.TLS = f.TLS || f.APITokenFile != ""
 	if config.TLS, config.Token, err = f.Load(); err == nil {
-		config.APIToken, err = credential.ReadText(f.APITokenFile)
+		config.APIToken, err = credential.ReadToken(f.APITokenFile)
 	}
 	return err
 }
