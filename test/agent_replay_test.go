@@ -284,3 +284,57 @@ func TestServiceThatFillsTheSpoolBlocksNoOtherServiceOfARequest(t *testing.T) {
 		require.Equal(t, []string{"healthy"}, listStoredNames(c))
 	})
 }
+
+// The live load is a third of the link.
+func TestSpoolDrainsOverASlowLinkWhileNewRequestsReachTheCluster(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const window = 10 * time.Second
+		c := simcluster.New(t, model.Settings{Window: window, Bucket: time.Minute, Lookback: window, ShardCount: 2})
+		c.StartNodes()
+		c.WaitUntilReady()
+		a, random := startSpoolingAgent(t, c, "agent"), rand.NewChaCha8([32]byte{})
+		a.machine.SetLink(simhost.Link{BytesPerSecond: 300 << 10, Destinations: c.Machines})
+		partitionMachines(c, c.Machines, []*simhost.Machine{a.machine})
+		var requests sync.WaitGroup
+		for number := range 300 {
+			if number == 120 {
+				c.World.Heal()
+			}
+			body := make([]byte, 50<<10)
+			_, _ = random.Read(body)
+			requests.Go(func() {
+				answer, _ := a.postSpans(harness.Span{
+					Trace: harness.NewTraceID(number), Service: fmt.Sprint("shop", number%4), Attributes: map[string]any{"body": body},
+				})
+				assert.Equal(t, http.StatusOK, answer.StatusCode, answer.Body)
+				assert.True(t, number < 150 || answer.Header.Get("flowdedup-spooled") == "", "request %d is spooled", number)
+			})
+			time.Sleep(500 * time.Millisecond)
+		}
+		requests.Wait()
+		require.Empty(t, a.machine.ListFiles())
+	})
+}
+
+func TestAgentWithAHungDiskAnswersInTimeAndReturnsToTheCluster(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
+		a := startSpoolingAgent(t, c, "agent")
+		c.StopNodes()
+		a.postSpan("shop", 0, 0)
+		time.Sleep(time.Second)
+		a.machine.SetDiskHung(true)
+		for number, expected := range []int{http.StatusGatewayTimeout, http.StatusServiceUnavailable} {
+			answer, latency := a.postSpan("shop", 1+number, 0)
+			assert.Equal(t, expected, answer.StatusCode, answer.Body)
+			assert.Less(t, latency, 10*time.Second)
+		}
+		c.StartNodes()
+		c.WaitUntilReady()
+		answer, _ := a.postSpan("shop", 3, 0)
+		assert.NotEmpty(t, answer.Header.Get("flowdedup-arrival-ms"), answer.Body)
+		a.machine.SetDiskHung(false)
+		time.Sleep(2 * time.Minute)
+		require.ElementsMatch(t, []string{"0", "1", "3"}, listStoredNames(c))
+	})
+}

@@ -48,12 +48,12 @@ func (a *agent) ForwardRequest(ctx context.Context, request ingest.ForwardedRequ
 	if a.spool == nil || result.Outcome == upstream.Acknowledged || isRejected {
 		return result.Acknowledgement, result.Err
 	}
-	return a.spoolRequest(request, result)
+	return a.spoolRequest(ctx, request, result)
 }
 
 // isBlocked reports whether the cluster is known to accept none of the services of request.
 func (a *agent) isBlocked(request ingest.ForwardedRequest) bool {
-	isBlocked := a.spool.IsBlocked(request.Service)
+	isBlocked := a.spool.IsBlocked(request.Service) && !a.spool.IsStalled()
 	if isBlocked && request.ServiceCount > 1 {
 		otlp.VisitResources(request.Data, func(service, _ []byte) {
 			isBlocked = isBlocked && a.spool.IsBlocked(string(service))
@@ -82,11 +82,15 @@ func (a *agent) deliverRequest(ctx context.Context, request ingest.ForwardedRequ
 	return result
 }
 
-func (a *agent) getDeliveryDeadline(request ingest.ForwardedRequest) time.Time {
+func (a *agent) getAnswerDeadline(request ingest.ForwardedRequest) time.Time {
 	timeout := cmp.Or(request.Timeout, a.config.ClientTimeout)
-	remaining := time.Until(request.StartedAt.Add(timeout - min(timeout/10, maxAnswerMargin)))
-	if a.spool != nil {
-		remaining = min(remaining, spoolDelay, timeout/2)
+	return request.StartedAt.Add(timeout - min(timeout/10, maxAnswerMargin))
+}
+
+func (a *agent) getDeliveryDeadline(request ingest.ForwardedRequest) time.Time {
+	remaining := time.Until(a.getAnswerDeadline(request))
+	if a.spool != nil && !a.spool.IsStalled() {
+		remaining = min(remaining, spoolDelay, cmp.Or(request.Timeout, a.config.ClientTimeout)/2)
 	}
 	return time.Now().Add(remaining)
 }
@@ -103,10 +107,16 @@ func (a *agent) encodeFrame(request []byte) *frame.Frame {
 }
 
 // spoolRequest follows a delivery that has failed with result. The Err of result is nil if there was none.
-func (a *agent) spoolRequest(request ingest.ForwardedRequest, result upstream.Result) (ingest.Acknowledgement, error) {
+func (a *agent) spoolRequest(
+	ctx context.Context, request ingest.ForwardedRequest, result upstream.Result,
+) (ingest.Acknowledgement, error) {
+	// Neither a shutdown, which ends ctx, nor a short timeout keeps a working disk from the write.
+	timeout := max(time.Until(a.getAnswerDeadline(request)), spoolDelay)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
 	err := errors.New("the client has stopped waiting")
 	if !request.IsAbandoned() {
-		err = a.spool.AddRequest(request.Data, time.Since(request.StartedAt))
+		err = a.spool.AddRequest(ctx, request.Data, time.Since(request.StartedAt))
 	}
 	if err == nil {
 		return ingest.Acknowledgement{IsSpooled: true, AttemptCount: result.AttemptCount + 1}, nil

@@ -11,6 +11,9 @@ import (
 // retryDelay is the mean pause of a service after a failed replay.
 const retryDelay = time.Second
 
+// blockDuration bounds the time for which a replay's outcome says anything of the cluster. A disk can delay the next.
+const blockDuration = 5 * time.Second
+
 // queueKey separates those files of a service that would delay its others.
 type queueKey struct {
 	serviceHash uint64
@@ -29,9 +32,9 @@ type queue struct {
 	activeCount int
 	// maxActiveCount is 1 after a failed replay, and grows by 1 with each successful one.
 	maxActiveCount int
-	// isBlocked is true if the latest replay was Deferred.
-	isBlocked bool
-	isPaused  bool
+	// deferredAt is the end of the latest replay if that was Deferred, and otherwise zero.
+	deferredAt time.Time
+	isPaused   bool
 	// isListed is true while the queue is in Spool.readyQueues.
 	isListed bool
 }
@@ -40,13 +43,15 @@ func (q *queue) isReady() bool {
 	return len(q.entries) > 0 && !q.isPaused && q.activeCount < q.maxActiveCount
 }
 
-// IsBlocked reports whether the cluster has deferred the latest unscheduled replay of service.
+func (q *queue) isBlocked() bool { return q != nil && time.Since(q.deferredAt) < blockDuration }
+
+// IsBlocked reports whether the cluster has just deferred the latest unscheduled replay of service.
 func (s *Spool) IsBlocked(service string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	small := s.queues[queueKey{serviceHash: hashName(service)}]
 	large := s.queues[queueKey{serviceHash: hashName(service), isLarge: true}]
-	return small != nil && small.isBlocked || large != nil && large.isBlocked
+	return small.isBlocked() || large.isBlocked()
 }
 
 func (s *Spool) addEntry(added entry) {
@@ -110,7 +115,9 @@ func (s *Spool) finishEntry(taken entry, result replayResult) {
 	defer s.mutex.Unlock()
 	key := taken.queue
 	q := s.queues[key]
-	q.isBlocked = result.outcome == Deferred
+	if q.deferredAt = (time.Time{}); result.outcome == Deferred {
+		q.deferredAt = time.Now()
+	}
 	s.setFailure(&taken, result.outcome == Failed)
 	if result.outcome == Delivered {
 		q.maxActiveCount = min(q.maxActiveCount+1, maxServiceReplayCount)
@@ -140,7 +147,7 @@ func (s *Spool) setFailure(changed *entry, hasFailed bool) {
 func (s *Spool) scheduleEntry(taken entry, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queues[taken.queue].isBlocked = false
+	s.queues[taken.queue].deferredAt = time.Time{}
 	s.endReplay(taken.queue)
 	taken.queue.isScheduled = true
 	time.AfterFunc(delay, func() {

@@ -120,7 +120,16 @@ func (s *Spool) replayFile(ctx context.Context, taken *entry, deliver Deliverer)
 		return s.classifyReadError(*taken, err)
 	}
 	result.outcome = d.deliverPieces(pieces, func(piece []byte) (ReplayOutcome, error) {
-		return deliver(ctx, piece, step.Header)
+		send := func() (ReplayOutcome, error) {
+			if current, _ := s.getStep(*taken); current.IsScheduled() && step.IsScheduled() {
+				step = current // The piece may have fallen behind.
+			}
+			return deliver(ctx, piece, step.Header)
+		}
+		if taken.queue.hasFailed { // Its pauses limit it, and no other file must wait for its attempts.
+			return send()
+		}
+		return s.window.runCall(ctx, len(piece), send)
 	})
 	switch {
 	case result.outcome == Delivered:

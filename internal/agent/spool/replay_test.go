@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -100,7 +102,7 @@ func TestReplayDeliversEachSpanThatFitsOnceAndNeverBeforeItsPass(t *testing.T) {
 			failedCount, fault := 0, []string{"restart", "power loss", "full disk"}[seed%3]
 			for range 20 {
 				request, oversizedCount := m.buildRandomRequest()
-				require.NoError(t, f.AddRequest(request, 0))
+				require.NoError(t, f.AddRequest(t.Context(), request, 0))
 				failedCount += min(oversizedCount, 1)
 			}
 			if fault == "full disk" {
@@ -159,4 +161,52 @@ func TestPostponedFileStaysAndDoesNotBlockItsService(t *testing.T) {
 		require.False(t, f.IsBlocked("a"))
 		require.Equal(t, []string{"a/1"}, f.replayFor(2*retryDelay, ""))
 	})
+}
+
+func TestHungDiskEndsTheBlockOfAService(t *testing.T) {
+	runWithSpool(t, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.addSpans("a/1"))
+		var replay sync.WaitGroup
+		replay.Go(func() { f.replayFor(time.Minute, "a/") })
+		time.Sleep(10 * time.Second)
+		assert.True(t, f.IsBlocked("a"))
+		f.machine.SetDiskHung(true)
+		time.Sleep(10 * time.Second)
+		assert.False(t, f.IsBlocked("a"))
+		f.machine.SetDiskHung(false)
+		replay.Wait()
+	})
+}
+
+// The link serves the calls in order, and the cluster adds a latency of its own.
+func TestWindowFillsAnyLinkWithoutALongQueue(t *testing.T) {
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			bytesPerSecond, pieceSize := 200e3*math.Exp2(5*random.Float64()), 16<<(10+random.IntN(3))
+			clusterLatency := time.Duration(random.Int64N(int64(800 * time.Millisecond)))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var mutex sync.Mutex
+			var callers sync.WaitGroup
+			window, idleAt, maxQueueDelay, sentBytes := newCongestionWindow(), time.Now(), time.Duration(0), 0
+			for range 512 {
+				callers.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = window.runCall(ctx, pieceSize, func() (ReplayOutcome, error) {
+							mutex.Lock()
+							delay := max(time.Until(idleAt), 0) + time.Duration(float64(pieceSize)/bytesPerSecond*1e9)
+							idleAt, maxQueueDelay, sentBytes = time.Now().Add(delay), max(maxQueueDelay, delay), sentBytes+pieceSize
+							mutex.Unlock()
+							time.Sleep(delay + clusterLatency)
+							return Delivered, nil
+						})
+					}
+				})
+			}
+			callers.Wait()
+			require.Less(t, maxQueueDelay, time.Second, "seed %d", seed)
+			require.Greater(t, float64(sentBytes), 0.75*60*bytesPerSecond, "seed %d", seed)
+		})
+	}
 }

@@ -6,6 +6,7 @@
 package spool
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -32,10 +33,13 @@ const (
 	lockFileName = "LOCK"
 	// serviceShareFactor lets a single service fill eight ninths of the spool.
 	serviceShareFactor = 8
+	stallTimeout       = 5 * time.Second
 )
 
 // ErrNotRemoved is in an error of AddRequest after which the request may still be delivered.
 var ErrNotRemoved = errors.New("its files could not be removed")
+
+var errStalled = fmt.Errorf("a write to the agent's spool has been pending for over %s", stallTimeout)
 
 // Config configures a Spool.
 type Config struct {
@@ -54,7 +58,9 @@ type Spool struct {
 	config       Config
 	lock         io.Closer
 	space        *fairshare.Budget
+	window       *congestionWindow
 	lastSequence atomic.Uint64
+	stalledCount atomic.Int64
 	// failedCount counts the entries whose queueKey has hasFailed.
 	entryCount, failedCount atomic.Int64
 
@@ -88,7 +94,7 @@ func Open(config Config) (*Spool, error) {
 	}
 	s := &Spool{
 		config: config, lock: lock, space: fairshare.New(config.MaxSize, serviceShareFactor),
-		queues: map[queueKey]*queue{}, hasReady: notify.NewSignal(),
+		queues: map[queueKey]*queue{}, hasReady: notify.NewSignal(), window: newCongestionWindow(),
 	}
 	s.readWarnings.Interval, s.failureWarnings.Interval = time.Minute, time.Minute
 	if err := s.loadEntries(); err != nil {
@@ -151,23 +157,49 @@ func (s *Spool) registerMetrics() {
 	factory.NewGauge("limit_bytes", "Limit on that size.").Set(float64(s.config.MaxSize))
 }
 
-// AddRequest syncs request, an uncompressed one that has passed a scan and was received age ago. After ErrNotRemoved,
-// all of it or nothing is delivered, and after any other error nothing.
-func (s *Spool) AddRequest(request []byte, age time.Duration) error {
-	parts := s.divideRequest(request, s.config.Host.Clock.GetWallTime().Add(-age))
-	err := s.acquireSpace(parts)
-	if err == nil {
-		err = s.writeParts(parts)
+// AddRequest syncs request, an uncompressed one that has passed a scan and was received age ago. It returns when ctx
+// ends at the latest. After ErrNotRemoved, all of request or nothing is delivered, and after any other error nothing.
+func (s *Spool) AddRequest(ctx context.Context, request []byte, age time.Duration) (err error) {
+	defer func() {
+		if err != nil {
+			s.refused.Inc()
+		}
+	}()
+	if s.IsStalled() {
+		return errStalled
 	}
-	if err != nil {
-		s.refused.Inc()
+	parts := s.divideRequest(request, s.config.Host.Clock.GetWallTime().Add(-age))
+	if err := s.acquireSpace(parts); err != nil {
 		return err
 	}
-	for _, written := range parts {
-		s.addEntry(written.entry)
+	result := make(chan error, 1)
+	go func() { result <- s.addParts(parts) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("the disk of the agent's spool has not finished the write in time, and %w", ErrNotRemoved)
+	}
+}
+
+// IsStalled reports whether a write has been pending for stallTimeout. AddRequest then fails at once.
+func (s *Spool) IsStalled() bool { return s.stalledCount.Load() > 0 }
+
+func (s *Spool) addParts(parts []part) error {
+	timer := time.AfterFunc(stallTimeout, func() {
+		if s.stalledCount.Add(1) == 1 {
+			s.config.Logger.Error("sending without the spool", "directory", s.config.Directory, "error", errStalled)
+		}
+	})
+	err := s.writeParts(parts)
+	if !timer.Stop() {
+		s.stalledCount.Add(-1)
+	}
+	for index := 0; index < len(parts) && err == nil; index++ {
+		s.addEntry(parts[index].entry)
 		s.added.Inc()
 	}
-	return nil
+	return err
 }
 
 // divideRequest returns an encoded file for each service of request.

@@ -67,7 +67,9 @@ func buildRequest(names ...string) []byte {
 	return encoded
 }
 
-func (f *fixture) addSpans(names ...string) error { return f.AddRequest(buildRequest(names...), 0) }
+func (f *fixture) addSpans(names ...string) error {
+	return f.AddRequest(f.t.Context(), buildRequest(names...), 0)
+}
 
 // replayFor returns the spans that were delivered in duration. The cluster defers the spans with blockedPrefix.
 func (f *fixture) replayFor(duration time.Duration, blockedPrefix string) (delivered []string) {
