@@ -28,7 +28,7 @@ import (
 var (
 	largeSpanCount = flag.Int("large-span-count", 12_000, "spans in the LargerThanMemory tests")
 	largeSpanSize  = flag.Int("large-span-size", 32<<10, "attribute size of each of those spans")
-	largeBudget    = flag.Int("large-memory-budget", 96<<20, "memory budget of each node in those tests")
+	largeBudget    = flag.Int("large-memory-budget", 256<<20, "memory budget of each node in those tests")
 	largeWindow    = flag.Duration("large-window", 10*time.Second, "window in those tests")
 )
 
@@ -142,8 +142,7 @@ func requireBoundedMemory(t *testing.T, node *harness.Node) {
 	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID)); err == nil {
 		peakSize := int(findNumber(`VmHWM:\s+(\d+) kB`, string(status))) << 10
 		t.Logf("%s: peak resident size %d MiB", node.ID, peakSize>>20)
-		// The budget omits the program's code, and a collector that is short of CPU time exceeds it.
-		require.Less(t, peakSize, 2**largeBudget, node.ID)
+		require.Less(t, peakSize, *largeBudget/4*3, node.ID)
 	}
 }
 

@@ -132,3 +132,29 @@ func TestStalledDownloadsDoNotBlockOtherReads(t *testing.T) {
 	require.Equal(t, http.StatusOK, statusCode)
 	require.Equal(t, flowCount, strings.Count(body, "\n"))
 }
+
+func TestLargestSpansAreReceivedStoredAndReadWithinTheMemoryBudget(t *testing.T) {
+	t.Parallel()
+	const budget, spanSize, spanCount = 512 << 20, 63 << 20, 16
+	cluster := harness.Start(t, harness.Options{
+		Window: 10 * time.Second, IsCPUIntensive: true, Flags: []string{fmt.Sprint("--memory-budget=", budget)},
+	})
+	attribute := otlptest.EncodeAttribute(9, "v", otlptest.EncodeField(1, bytes.Repeat([]byte("#"), spanSize)))
+	var arrival time.Time
+	for number := range spanCount {
+		span := otlptest.EncodeSpan(uint64(number+1), 1, otlptest.EncodeString(5, fmt.Sprint("flow ", number)), attribute)
+		client := listOTLPClients(cluster.Nodes[number%len(cluster.Nodes)])[1]
+		response := sendUntilAdmitted(t, client, "snappy", otlptest.Compress(t, "snappy", otlptest.EncodeRequest(span)))
+		response.RequireStatus(t, codes.OK, http.StatusOK, "")
+		arrival = response.Arrival
+	}
+	cluster.WaitUntilSealed(arrival)
+	readConcurrently(t, cluster, "/api/v1/traces/"+otlptest.NewTraceID(1).String(), 2, budget*5/4, func(body string) {
+		require.Equal(t, spanSize, strings.Count(body, "#"))
+	})
+	for _, node := range cluster.Nodes {
+		if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID)); err == nil {
+			require.Less(t, int(findNumber(`VmHWM:\s+(\d+) kB`, string(status)))<<10, budget*5/4, node.ID)
+		}
+	}
+}

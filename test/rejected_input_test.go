@@ -69,3 +69,11 @@ func TestDrainDoesNotEndWithAStatusThatHasNoLeader(t *testing.T) {
 	harness.RunCommand(t, "node", "drain", "--api", server.URL, "d")
 	require.Empty(t, responses)
 }
+
+func TestMemoryBudgetThatCannotWorkIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, command := range [][]string{{"serve", "--seeds=127.0.0.1:1"}, {"up"}} {
+		result := harness.TryCommand(t, append(command, "--data-dir", t.TempDir(), "--memory-budget=255MiB")...)
+		assert.Contains(t, result.Stderr, "memory budget of 255 MiB is below the minimum of 256 MiB", command)
+	}
+}

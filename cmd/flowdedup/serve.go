@@ -181,8 +181,8 @@ func (c *serveCommand) buildNodeConfig(logger *slog.Logger) (node.Config, error)
 	if err == nil {
 		config.AuditLog, err = c.openAuditLog()
 	}
-	if err == nil && config.MemoryBudget == 0 {
-		config.MemoryBudget, err = resources.GetMemoryBudget(c.ColocatedNodes)
+	if err == nil {
+		config.MemoryBudget, err = resources.GetMemoryBudget(config.MemoryBudget, c.ColocatedNodes)
 	}
 	if err == nil && config.DiskBudget == 0 {
 		config.DiskBudget, err = resources.GetDiskBudget(c.DataDirectory, c.ColocatedNodes)

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"flowdedup/internal/node/localcluster"
+	"flowdedup/internal/platform/resources"
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/query/display"
 )
@@ -42,6 +43,9 @@ func (c *upCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	}
 	config, err := c.buildClusterConfig(formatNodeFlags(parsed))
 	if err != nil {
+		return err
+	}
+	if _, err := resources.GetMemoryBudget(int64(c.MemoryBudget), max(config.NodeCount, 1)); err != nil {
 		return err
 	}
 	if _, err := c.openArchive(ctx, config.DataDirectory, true); err != nil {

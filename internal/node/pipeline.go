@@ -34,18 +34,19 @@ import (
 
 // Shares of the budgets. The remaining memory is for Raft, caches and garbage between collections.
 const (
-	assemblyMemoryDivisor = 2
-	ingestMemoryDivisor   = 8
-	readMemoryDivisor     = 8
-	fetchMemoryDivisor    = 16
-	templateMemoryDivisor = 16
-	summaryMemoryDivisor  = 16
-	storeMemoryDivisor    = 24
-	shapeMemoryDivisor    = 16
-	filterMemoryDivisor   = 32
-	frameMemoryDivisor    = 32
-	usageMemoryDivisor    = 64
-	storeDiskDivisor      = 2
+	assemblyMemoryDivisor   = 2
+	ingestMemoryDivisor     = 8
+	readMemoryDivisor       = 8
+	fetchMemoryDivisor      = 16
+	extractionMemoryDivisor = 16
+	templateMemoryDivisor   = 16
+	summaryMemoryDivisor    = 16
+	storeMemoryDivisor      = 24
+	shapeMemoryDivisor      = 16
+	filterMemoryDivisor     = 32
+	frameMemoryDivisor      = 32
+	usageMemoryDivisor      = 64
+	storeDiskDivisor        = 2
 	// runCacheDivisor applies to the share of assembly.
 	runCacheDivisor = 3
 )
@@ -152,7 +153,8 @@ func (p *pipeline) startStreams() error {
 		Transport: n.transport, ReadBatcher: p.batcher,
 		CheckCopySpace: p.disk.checkCopySpace, RecordRelease: catalog.RecordRelease,
 		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
-		SummaryBudget: n.MemoryBudget / summaryMemoryDivisor, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+		ExtractionBudget: n.MemoryBudget / extractionMemoryDivisor,
+		SummaryBudget:    n.MemoryBudget / summaryMemoryDivisor, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -264,9 +266,8 @@ func (p *pipeline) getDiskUsage() diskUsage {
 // getAssemblyBudget returns assembly's share of memoryBudget. A small budget must first cover what does not shrink with
 // it: the executable, the runtime, the buffers of a takeover, and the spans that arrive before a refusal begins.
 func getAssemblyBudget(memoryBudget int64) int64 {
-	const fixedMemory = 136 << 20
-	share := memoryBudget / assemblyMemoryDivisor
-	return min(share, max(share/2, (memoryBudget-fixedMemory)/8*7))
+	const fixedMemory = 176 << 20
+	return min(memoryBudget/assemblyMemoryDivisor, (memoryBudget-fixedMemory)/8*7)
 }
 
 func (p *pipeline) getNodeStatus() state.NodeStatus {

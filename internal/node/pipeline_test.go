@@ -7,12 +7,12 @@ import (
 )
 
 func TestAssemblyLeavesTheFixedMemoryOfASmallBudget(t *testing.T) {
-	// A node in a takeover was measured at 198 MiB with 80 MiB for assembly.
-	const measuredOverhead = 118 << 20
-	for budget := int64(160 << 20); budget <= 1<<30; budget += 16 << 20 {
+	// A node in a takeover was measured at 255 MiB with 105 MiB for assembly.
+	const measuredOverhead = 150 << 20
+	for budget := int64(256 << 20); budget <= 1<<30; budget += 16 << 20 {
 		require.LessOrEqual(t, getAssemblyBudget(budget)+measuredOverhead, budget)
 		require.GreaterOrEqual(t, getAssemblyBudget(budget), budget/4)
-		if budget >= 320<<20 {
+		if budget >= 416<<20 {
 			require.Equal(t, budget/2, getAssemblyBudget(budget))
 		}
 	}

@@ -12,8 +12,9 @@ import (
 
 const (
 	goldenRatio = 0x9e3779b97f4a7c15
-	// maxOutputBufferSize bounds the memory for fragments that an Extractor keeps between requests.
-	maxOutputBufferSize = 1 << 20
+	// MaxReusedFragmentSize bounds the memory for fragments that an Extractor keeps between requests. A larger fragment
+	// belongs to its FragmentVisitor.
+	MaxReusedFragmentSize = 1 << 20
 )
 
 // Extractor first selects the spans of some traces in a request, and then writes one trace after the other. It keeps
@@ -206,7 +207,7 @@ func (e *Extractor) writeFragments(visit FragmentVisitor, build fragmentBuilder)
 		if err != nil {
 			return err
 		}
-		if cap(fragment) <= maxOutputBufferSize {
+		if cap(fragment) <= MaxReusedFragmentSize {
 			e.output = fragment
 		}
 		traceIndex = max(visit(traceIndex, fragment), traceIndex+1)

@@ -25,3 +25,13 @@ func TestMergingAllocatesLittleMoreThanItsResult(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), len(merged)*5/4)
 }
+
+func TestMergingCopiesALargeSpanOnce(t *testing.T) {
+	attribute := otlptest.EncodeAttribute(9, "v", otlptest.EncodeString(1, strings.Repeat("x", 8<<20)))
+	fragments := [][]byte{otlptest.EncodeRequest(otlptest.EncodeSpan(1, 1, attribute))}
+	size := otlptest.MeasureAllocation(func() {
+		_, err := new(stored.Merger).MergeFragments(fragments)
+		require.NoError(t, err)
+	})
+	require.Less(t, size, len(attribute)*5/4)
+}

@@ -3,7 +3,6 @@ package stream
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,8 +14,12 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxFragmentsPerCall bounds the size of a request to a holder.
-const maxFragmentsPerCall = 256 << 10
+const (
+	// maxFragmentsPerCall bounds the size of a request to a holder.
+	maxFragmentsPerCall = 256 << 10
+	// AnyFragmentSize is a size limit that no single fragment exceeds.
+	AnyFragmentSize = 1 << 30
+)
 
 // TraceLocation lists the requests that hold spans of one trace.
 type TraceLocation struct {
@@ -48,8 +51,8 @@ func ReleaseTraces(traces []FetchedTrace) {
 
 // FetchTraces extracts the spans of each location on the nodes that hold them. Holders read a
 // request once for all concurrent calls, so large calls are the cheapest. Its errors are those of ReadIndexes.
-// A read of several fragments returns ErrTooLarge if they exceed maxSize bytes, or if one holder's fragments exceed
-// their share of maxSize. Its memory is bounded by the larger of twice maxSize and one fragment.
+// It returns ErrTooLarge if the fragments exceed maxSize bytes, or if one holder's fragments exceed their share of
+// maxSize. Its memory is bounded by twice maxSize.
 func (s *Service) FetchTraces(ctx context.Context, locations []TraceLocation, maxSize int) ([]FetchedTrace, error) {
 	return s.fetchFragments(ctx, locations, &fragmentRead{maxSize: maxSize})
 }
@@ -63,7 +66,7 @@ func (s *Service) FetchCompactTraces(
 }
 
 // FetchForClient is FetchTraces for a read that a client waits for. The holders do not wait for the calls of shards to
-// share it with, and maxSize applies to a single fragment too.
+// share it with.
 func (s *Service) FetchForClient(ctx context.Context, location TraceLocation, maxSize int) (FetchedTrace, error) {
 	traces, err := s.fetchFragments(ctx, []TraceLocation{location}, &fragmentRead{maxSize: maxSize, isForClient: true})
 	if err != nil {
@@ -149,9 +152,6 @@ func (r *fragmentRead) addPending(fragment pendingFragment) {
 
 // getSizeShare returns the size limit for fragmentCount fragments from streamCount streams.
 func (r *fragmentRead) getSizeShare(streamCount, fragmentCount int) int {
-	if r.fragmentCount == 1 && !r.isForClient {
-		return math.MaxInt
-	}
 	return max(r.maxSize*fragmentCount/r.fragmentCount, r.maxSize*streamCount/len(r.pending))
 }
 

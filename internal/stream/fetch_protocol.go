@@ -78,8 +78,11 @@ func decodeFragmentKeys(data []byte) ([]fragmentKey, error) {
 }
 
 func appendFragment(data []byte, keyIndex int, fragment []byte) []byte {
-	data = binary.LittleEndian.AppendUint32(data, uint32(keyIndex))
-	return append(binary.LittleEndian.AppendUint32(data, uint32(len(fragment))), fragment...)
+	return append(appendFragmentHeader(data, keyIndex, len(fragment)), fragment...)
+}
+
+func appendFragmentHeader(data []byte, keyIndex, size int) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(data, uint32(keyIndex)), uint32(size))
 }
 
 // visitFragments decodes the results of appendFragment, whose key indexes must be below keyCount.

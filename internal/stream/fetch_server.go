@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/compact"
 	"flowdedup/internal/platform/bufferpool"
 	"flowdedup/internal/platform/host"
@@ -34,8 +35,9 @@ type extractCall struct {
 	// nextIndex is that of the first extraction that no worker of this call has tried to start.
 	nextIndex atomic.Int64
 	// The call takes no further fragment once it has sizeLimit bytes, or has any once isExpired is true.
-	sizeLimit int
-	isExpired atomic.Bool
+	// It only counts one that takes it beyond maxSize.
+	sizeLimit, maxSize int
+	isExpired          atomic.Bool
 	// hasOmittedKeys is true if there was no time to subscribe to all keys.
 	hasOmittedKeys bool
 
@@ -48,18 +50,24 @@ type extractCall struct {
 	size, tableSize int
 }
 
-// addFragment copies the fragment of the key at index, and reports whether there is room for another.
+// addFragment adds the fragment of the key at index, and reports whether there is room for another.
 func (c *extractCall) addFragment(index int, fragment []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.size < c.sizeLimit {
-		size, last := fragmentHeaderSize+len(fragment), len(c.parts)-1
-		if last < 0 || cap(c.parts[last])-len(c.parts[last]) < size {
-			c.parts, last = append(c.parts, bufferpool.Get(max(size, responsePartSize))[:0]), last+1
-		}
-		c.parts[last], c.size = appendFragment(c.parts[last], index, fragment), c.size+size
-		tableSize := len(c.table.GetData())
-		c.size, c.tableSize = c.size+tableSize-c.tableSize, tableSize
+	if c.size >= c.sizeLimit {
+		return false
+	}
+	size, last, tableSize := fragmentHeaderSize+len(fragment), len(c.parts)-1, len(c.table.GetData())
+	if c.size, c.tableSize = c.size+size+tableSize-c.tableSize, tableSize; c.size > c.maxSize {
+		return false
+	}
+	switch {
+	case len(fragment) > otlp.MaxReusedFragmentSize:
+		c.parts = append(c.parts, appendFragmentHeader(nil, index, len(fragment)), fragment)
+	case last < 0 || cap(c.parts[last])-len(c.parts[last]) < size:
+		c.parts = append(c.parts, appendFragment(bufferpool.Get(max(size, responsePartSize))[:0], index, fragment))
+	default:
+		c.parts[last] = appendFragment(c.parts[last], index, fragment)
 	}
 	return c.size < c.sizeLimit
 }
@@ -78,7 +86,8 @@ func (s *Service) handleExtract(ctx context.Context, request *extractRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	call := &extractCall{keys: keys, sizeLimit: min(request.MaxSize, maxResponseSize-1) + 1, isCompact: request.IsCompact}
+	call := &extractCall{keys: keys, maxSize: request.MaxSize, isCompact: request.IsCompact}
+	call.sizeLimit = min(request.MaxSize, maxResponseSize-1) + 1
 	s.extractFragments(ctx, call, !request.IsForClient)
 	if call.size > request.MaxSize {
 		return &extractResponse{IsTooLarge: true}, nil

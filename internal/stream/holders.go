@@ -31,8 +31,7 @@ const (
 // ErrReleased means that a read names an epoch below the release watermark.
 var ErrReleased = errors.New("stream data has been released")
 
-// ErrTooLarge means that a read must be repeated in parts. Only FetchForClient returns it for one
-// fragment, and no read for one epoch.
+// ErrTooLarge means that a read must be repeated in parts, or with a higher limit. No read of one epoch returns it.
 var ErrTooLarge = errors.New("the result of the read is too large")
 
 // streamRead is a read from several streams that any of each stream's copies can answer.

@@ -57,6 +57,8 @@ type Config struct {
 	// TemplateBudget is the memory, in bytes, that the dictionary and the cache of definitions share equally. Zero leaves
 	// each at its own maximum.
 	TemplateBudget int64
+	// ExtractionBudget is the memory, in bytes, for reading large requests. One at a time may exceed it. Zero is no limit.
+	ExtractionBudget int64
 	// SummaryBudget is the size of one epoch's summaries above which its further requests are refused.
 	SummaryBudget int64
 	// CheckCopySpace, if set, returns an error unless other nodes' records may increase Status.StoredBytes to
@@ -132,6 +134,7 @@ func New(config Config) (*Service, error) {
 	s.extractions = newExtractionQueue(config.Gate.GetCoreCount(), readBudget)
 	s.directories = newDirectoryCache(readBudget)
 	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
+	store.SetExtractionBudget(config.ExtractionBudget)
 	store.SetDefinitionBudget(config.TemplateBudget / 2)
 	s.committerWakeup = notify.NewSignal()
 	s.replicas = newReplicaTable(config.Catalog, store)

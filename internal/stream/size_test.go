@@ -61,8 +61,10 @@ func TestFetchIsBoundedInBytes(t *testing.T) {
 			require.Equal(t, expected[0], fragment)
 		}
 		location.Positions = location.Positions[:1]
-		traces, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, 1)
-		require.NoError(t, err, "one fragment has no size limit")
+		_, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, 4<<20)
+		require.ErrorIs(t, err, stream.ErrTooLarge)
+		traces, err = c.standby.service.FetchTraces(t.Context(), []stream.TraceLocation{location}, stream.AnyFragmentSize)
+		require.NoError(t, err)
 		require.Equal(t, expected, traces[0].Fragments)
 	})
 }

@@ -1,6 +1,6 @@
 # Ordinary load exceeds a small memory budget
 
-This bug is open.
+Nodes now [refuse such budgets](large-spans-exceed-memory.md). The rest describes the first attempt.
 
 **Found by** a developer's soak, which took nodes with a budget of 128 MiB to 136 MiB in 100 minutes.
 

@@ -18,6 +18,8 @@ Large clusters lose little. A budget of 256 MiB holds 18% fewer open traces than
 
 ## Open again at 160 MiB
 
+[The minimum budget](large-spans-exceed-memory.md) has closed this.
+
 With five runs at once on about 14 cores, the unchanged script peaked at 156 to 179 MiB, and exceeded its budget in two. `19740555` peaked at 151 to 166 MiB, and exceeded it in three.
 The runtime's limit of 120 MiB and the [executable's pages](executable-in-a-small-budget.md) leave no room for a collection that is late. So the script now belongs to the known issue "Small budgets", as intermittent.
 A smaller share for assembly was not tried: it would make every small node refuse spans sooner.

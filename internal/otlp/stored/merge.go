@@ -14,6 +14,12 @@ import (
 const (
 	maxPrefetchSize     = 2 << 10
 	minContextBlockSize = 16 << 10
+	// maxReusedSize bounds each buffer that a Merger keeps for the next trace or chunk.
+	maxReusedSize = 1 << 20
+	// framingSize bounds what wire.TraceBuilder adds for a span, apart from its resource and scope.
+	framingSize = 64
+	// outputSlack lets most spans be normalized within the result's capacity.
+	outputSlack = 4 << 10
 	// MaxJoinedSize is part of the format: a larger Trace is in normal form.
 	MaxJoinedSize = 128 << 10
 )
@@ -44,8 +50,8 @@ type Merger struct {
 	// Most traces need one call and repeat no ID, so they are never hashed. It is nil from the second call on.
 	firstSpans map[uint64]spanCandidate
 	digests    map[[16]byte]struct{}
-	// currentSpan and earlierSpan hold a normal form each, and buffer a comparison form.
-	currentSpan, earlierSpan, buffer []byte
+	// earlierSpan holds a normal form, and buffer a comparison form.
+	earlierSpan, buffer []byte
 	// contexts holds the resources and scopes of the last call.
 	contexts []lazyHash
 	// contextBlock holds the data of the latest contexts, and result the result of the last call. spare is the result
@@ -62,9 +68,30 @@ func (m *Merger) Reset() {
 	}
 	clear(m.firstSpans)
 	*m = Merger{
-		currentSpan: m.currentSpan, earlierSpan: m.earlierSpan, buffer: m.buffer,
-		contexts: m.contexts, contextBlock: m.contextBlock, spare: m.result[:0], spareSpans: m.firstSpans,
+		earlierSpan: reuseBuffer(m.earlierSpan), buffer: reuseBuffer(m.buffer), spareSpans: m.firstSpans,
+		contexts: slices.Delete(m.contexts, 0, len(m.contexts)), contextBlock: reuseBuffer(m.contextBlock),
+		spare: reuseBuffer(m.result),
 	}
+}
+
+func reuseBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxReusedSize {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// ReleaseChunk drops the references to the fragments and to the result of the last MergeFragments.
+func (m *Merger) ReleaseChunk() {
+	m.result = nil
+	for _, first := range m.firstSpans {
+		if first.span != nil {
+			m.addEarlierDigest(first)
+		}
+	}
+	m.firstSpans, m.contexts = nil, slices.Delete(m.contexts, 0, len(m.contexts))
+	m.earlierSpan, m.buffer = reuseBuffer(m.earlierSpan), reuseBuffer(m.buffer)
+	m.contextBlock = reuseBuffer(m.contextBlock)
 }
 
 // PrefetchFragments starts to load fragments, which are scattered over large responses, into the processor's cache.
@@ -111,16 +138,11 @@ func (m *Merger) JoinFragments(fragments [][]byte, distinctCount int) []byte {
 // results of successive calls concatenate to one too. They do not refer to the memory of fragments, but the
 // next call for the same trace does.
 func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
-	for _, first := range m.firstSpans {
-		if first.span != nil {
-			m.addEarlierDigest(first)
-		}
-	}
+	m.ReleaseChunk()
 	if m.firstSpans, m.spareSpans = m.spareSpans, nil; m.SpanCount == 0 && m.firstSpans == nil {
 		m.firstSpans = map[uint64]spanCandidate{}
 	}
-	m.builder.Output, m.contextBlock, m.spare = slices.Grow(m.spare, sumSizes(fragments)), m.contextBlock[:0], nil
-	m.contexts = slices.Delete(m.contexts, 0, len(m.contexts))
+	m.builder.Output, m.spare = slices.Grow(m.spare, sumSizes(fragments)+outputSlack), nil
 	defer func() { m.builder = wire.TraceBuilder{} }()
 	for index, fragment := range fragments {
 		if err := m.addFragment(fragment); err != nil {
@@ -148,11 +170,15 @@ func (m *Merger) addFragment(fragment []byte) (err error) {
 			}
 		}
 		candidate.span = iterator.GetSpan()
-		if m.currentSpan, err = appendValidatedMessage(m.currentSpan[:0], wire.SpanMessage, candidate.span); err != nil {
+		// The normal form is built just after its final position, so that a large span needs no second buffer.
+		output := m.builder.Output
+		start := min(len(output)+len(candidate.resource.data)+len(candidate.scope.data)+framingSize, cap(output))
+		span, err := appendValidatedMessage(output[start:start], wire.SpanMessage, candidate.span)
+		if err != nil {
 			return err
 		}
-		if m.isInputDistinct || m.registerSpan(candidate) {
-			m.builder.AddSpan(wire.SpanContext{Resource: candidate.resource.data, Scope: candidate.scope.data}, m.currentSpan)
+		if m.isInputDistinct || m.registerSpan(candidate, span) {
+			m.builder.AddSpan(wire.SpanContext{Resource: candidate.resource.data, Scope: candidate.scope.data}, span)
 			m.SpanCount++
 		}
 	}
@@ -183,9 +209,9 @@ func appendValidatedMessage(output []byte, message wire.MessageType, data []byte
 	return wire.NormalForm.AppendMessage(output, message, data), nil
 }
 
-// registerSpan reports whether candidate, whose normal form is currentSpan, differs from all earlier spans.
-func (m *Merger) registerSpan(candidate spanCandidate) bool {
-	reader := wire.FieldReader{Data: m.currentSpan}
+// registerSpan reports whether candidate, whose span has normalForm, differs from all earlier spans.
+func (m *Merger) registerSpan(candidate spanCandidate, normalForm []byte) bool {
+	reader := wire.FieldReader{Data: normalForm}
 	if m.firstSpans != nil && reader.FindField(wire.TagSpanID) {
 		spanID := wire.DecodeSpanID(reader.GetValue())
 		first, isRepeated := m.firstSpans[spanID]
@@ -198,7 +224,7 @@ func (m *Merger) registerSpan(candidate spanCandidate) bool {
 			m.firstSpans[spanID] = spanCandidate{}
 		}
 	}
-	candidate.span = m.currentSpan
+	candidate.span = normalForm
 	return m.addDigest(candidate)
 }
 

@@ -10,11 +10,15 @@ import (
 	"flowdedup/internal/otlp/wire"
 )
 
+// maxCopySize limits the bytes from Trace.ReadAt that are buffered at a time.
+const maxCopySize = 4 << 20
+
 // Trace is a TracesData from a Merger, which need not fit in memory.
 type Trace struct {
 	// Data is the whole trace, unless ReadAt is set. Only VisitParts returns the normal form.
 	Data []byte
-	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace.
+	// ReadAt returns some bytes of the trace from offset on, and the size of the whole trace. data must stay valid
+	// until the next call.
 	ReadAt func(offset int) (data []byte, totalSize int, err error)
 	// ResizeReservation, unless nil, is called before VisitParts enlarges its buffer for parts, and with a newSize of
 	// zero when it returns.
@@ -131,6 +135,8 @@ type traceInput struct {
 	// unread starts at offset, and is the end of buffer. totalSize is a lower bound until the first call of ReadAt.
 	buffer, unread    []byte
 	offset, totalSize int
+	// surplus is the part of the last result of ReadAt that follows buffer.
+	surplus []byte
 }
 
 func (i *traceInput) releaseReservation() {
@@ -156,11 +162,14 @@ func (i *traceInput) fillBuffer(size int) error {
 		return err
 	}
 	for i.trace.ReadAt != nil && len(i.unread) < min(size, i.totalSize-i.offset) {
-		data, totalSize, err := i.trace.ReadAt(i.offset + len(i.unread))
-		if err != nil {
-			return err
+		if len(i.surplus) == 0 {
+			var err error
+			if i.surplus, i.totalSize, err = i.trace.ReadAt(i.offset + len(i.unread)); err != nil {
+				return err
+			}
 		}
-		if len(data) == 0 {
+		data := i.surplus[:min(len(i.surplus), maxCopySize)]
+		if i.surplus = i.surplus[len(data):]; len(data) == 0 {
 			return wire.ErrMalformedTrace
 		}
 		// From the second iteration on, unread is the whole buffer and stays in place.
@@ -168,7 +177,7 @@ func (i *traceInput) fillBuffer(size int) error {
 			i.buffer = append(i.buffer[:0], i.unread...)
 		}
 		i.buffer = append(slices.Grow(i.buffer, size+len(data)-len(i.buffer)), data...)
-		i.unread, i.totalSize = i.buffer, totalSize
+		i.unread = i.buffer
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
 
 	"flowdedup/internal/platform/host"
 )
@@ -37,10 +38,26 @@ const (
 
 	// maxUnmanagedMemory is for the resident part of the executable, which the runtime's memory limit does not count.
 	maxUnmanagedMemory = 64 << 20
+	// minNodeMemoryBudget holds what does not shrink with a budget: that part, the buffers of a takeover, and the copies
+	// of one request of the largest size.
+	minNodeMemoryBudget = 256 << 20
 )
 
-// GetMemoryBudget returns the default memory budget of one of processCount equal processes.
-func GetMemoryBudget(processCount int) (int64, error) {
+// GetMemoryBudget returns the memory budget of one of nodeCount equal nodes: configured, or the default if that is
+// zero. It fails if a node cannot work within it.
+func GetMemoryBudget(configured int64, nodeCount int) (budget int64, err error) {
+	if budget = configured; budget == 0 {
+		budget, err = getDefaultMemoryBudget(nodeCount)
+	}
+	if err == nil && budget < minNodeMemoryBudget {
+		err = fmt.Errorf("a node's memory budget of %s is below the minimum of %s: raise --memory-budget, "+
+			"or the memory of which it is %d%% by default", humanize.IBytes(uint64(budget)),
+			humanize.IBytes(minNodeMemoryBudget), memoryPercentage)
+	}
+	return budget, err
+}
+
+func getDefaultMemoryBudget(processCount int) (int64, error) {
 	limit, err := memlimit.FromSystem()
 	if err != nil {
 		return 0, fmt.Errorf("determine the memory size: %w", err)

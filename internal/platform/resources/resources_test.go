@@ -25,7 +25,7 @@ func TestOnlyAnIdleProcessCollectsEarly(t *testing.T) {
 func TestProcessesShareBudgets(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "not", "created")
 	getDiskBudget := func(processCount int) (int64, error) { return GetDiskBudget(directory, processCount) }
-	for _, getBudget := range []func(int) (int64, error){GetMemoryBudget, getDiskBudget} {
+	for _, getBudget := range []func(int) (int64, error){getDefaultMemoryBudget, getDiskBudget} {
 		whole, err := getBudget(1)
 		require.NoError(t, err)
 		share, err := getBudget(4)

@@ -97,6 +97,7 @@ func (j *fetchJob) consumeResult(ctx context.Context, result *fetchResult) error
 	defer close(result.consumed)
 	var collectors sync.WaitGroup
 	defer collectors.Wait()
+	defer j.merger.spans.Reset()
 	if result.err == nil && !j.merger.needsShape && j.canStoreCompact {
 		collectors.Go(func() { j.collectTerms(result) })
 	}
@@ -148,7 +149,7 @@ func (j *fetchJob) storeTrace(index int, fetched stream.FetchedTrace) error {
 		return err
 	case j.canStoreCompact && j.compact.canStoreUnchanged(source):
 		return j.storeCompactTrace(index)
-	case len(j.compact.fragments) > 0 && j.compact.size > j.merger.getFetchSizeLimit(0):
+	case j.compact.size > 2*j.merger.getChunkSize():
 		return stream.ErrTooLarge
 	}
 	fetched, err := j.compact.expandEach(fetched)

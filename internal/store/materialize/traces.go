@@ -134,7 +134,11 @@ func (m *traceMerger) fetchChunks(ctx context.Context, write func([]byte) error)
 	const maxGrowthFactor = 8
 	for positions, count := m.source.Positions, 1; len(positions) > 0; {
 		count = min(max(count, 1), len(positions))
-		switch size, err := m.fetchChunk(ctx, positions[:count], write); {
+		size, err := m.fetchChunk(ctx, positions, count, 2*m.getChunkSize(), write)
+		if errors.Is(err, stream.ErrTooLarge) && count == 1 {
+			size, err = m.fetchChunk(ctx, positions, count, stream.AnyFragmentSize, write)
+		}
+		switch {
 		case errors.Is(err, stream.ErrTooLarge) && count > 1:
 			count /= 2
 		case err != nil:
@@ -146,16 +150,26 @@ func (m *traceMerger) fetchChunks(ctx context.Context, write func([]byte) error)
 	return m.finishTrace()
 }
 
+// reserveChunk waits for the memory of a fetch of up to sizeLimit bytes. One that can exceed a chunk runs alone.
+func (s *Service) reserveChunk(ctx context.Context, sizeLimit int) (release func(), err error) {
+	slotCount := int64(1)
+	if sizeLimit > 2*s.getChunkSize() {
+		slotCount = maxConcurrentChunks
+	}
+	return func() { s.chunkSlots.Release(slotCount) }, s.chunkSlots.Acquire(ctx, slotCount)
+}
+
+// fetchChunk passes the spans of the first count of the remaining positions to write. It retains none of them.
 func (m *traceMerger) fetchChunk(
-	ctx context.Context, positions []model.Position, write func([]byte) error,
+	ctx context.Context, remaining []model.Position, count, sizeLimit int, write func([]byte) error,
 ) (fetchedSize int, err error) {
-	if err := m.chunkSlots.Acquire(ctx, 1); err != nil {
+	release, err := m.reserveChunk(ctx, sizeLimit)
+	if err != nil {
 		return 0, err
 	}
-	defer m.chunkSlots.Release(1)
-	locations := []stream.TraceLocation{{ID: m.source.id, Positions: positions}}
-	// The result is never released, because the next call of MergeFragments still reads it.
-	chunks, err := m.config.Streams.FetchTraces(ctx, locations, 2*m.getChunkSize())
+	defer release()
+	locations := []stream.TraceLocation{{ID: m.source.id, Positions: remaining[:count]}}
+	chunks, err := m.config.Streams.FetchTraces(ctx, locations, sizeLimit)
 	if err != nil {
 		return 0, err
 	}
@@ -167,6 +181,12 @@ func (m *traceMerger) fetchChunk(
 	if err != nil {
 		return 0, err
 	}
+	if count < len(remaining) {
+		m.spans.ReleaseChunk()
+	} else {
+		m.spans = stored.Merger{SpanCount: m.spans.SpanCount}
+	}
+	stream.ReleaseTraces(chunks)
 	m.observeChunk(len(data), func() []byte { return data }, isFirst, false)
 	return fetchedSize, write(data)
 }

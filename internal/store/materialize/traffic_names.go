@@ -123,6 +123,13 @@ func (s *Service) readExamples(ctx context.Context, groups [][]*counters.Unnamed
 		}
 		return s.readExamples(ctx, groups[len(groups)/2:])
 	}
+	if errors.Is(err, stream.ErrTooLarge) {
+		var release func()
+		if release, err = s.reserveChunk(ctx, stream.AnyFragmentSize); err == nil {
+			defer release()
+			traces, err = s.config.Streams.FetchCompactTraces(ctx, locations, stream.AnyFragmentSize)
+		}
+	}
 	if err != nil {
 		return err
 	}

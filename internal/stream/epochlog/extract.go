@@ -25,6 +25,7 @@ type pageReader interface {
 
 // Extractor reads traces from the requests of one log. It is not safe for concurrent use.
 type Extractor struct {
+	memory        extractionMemory
 	log           pageReader
 	recentEntries *entryCache
 	directory     *Directory
@@ -44,6 +45,7 @@ func (s *Store) OpenExtractor(directory *Directory) (*Extractor, error) {
 	host.EnableDirectIO(log.file)
 	return &Extractor{
 		log: log, directory: directory, recentEntries: &s.recentEntries, spans: spanExtractors.Get().(*otlp.Extractor),
+		memory: s.extractionMemory,
 	}, nil
 }
 
@@ -56,6 +58,7 @@ func (e *Extractor) Close() {
 	bufferpool.Put(e.pages.buffer)
 	e.SetTables(nil)
 	spanExtractors.Put(e.spans)
+	e.memory.release()
 	*e = Extractor{}
 }
 
@@ -76,7 +79,14 @@ func (e *Extractor) VisitTraces(ordinals []uint32, ids []model.TraceID, visit ot
 	if record.Compression == otlp.Columns {
 		return e.spans.VisitColumnTraces(record.Payload, e.readDefinition, ids, visit)
 	}
-	return record.useRequest(func(request []byte) error { return e.spans.VisitTraces(request, ids, visit) })
+	request := record.Payload
+	if record.Compression != otlp.None {
+		if request, err = otlp.DecompressWithAllocator(record.Compression, request, &e.memory); err != nil {
+			return err
+		}
+		defer bufferpool.Put(request)
+	}
+	return e.spans.VisitTraces(request, ids, visit)
 }
 
 // readAhead replaces e.pages with the records of ordinals, up to the first gap above maxReadGap.
@@ -91,6 +101,7 @@ func (e *Extractor) readAhead(ordinals []uint32) (err error) {
 		end = location.getEnd()
 	}
 	bufferpool.Put(e.pages.buffer)
+	e.memory.reserve(int(end - start))
 	e.pages, err = e.log.readPages(start, end)
 	return err
 }

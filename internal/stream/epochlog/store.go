@@ -80,8 +80,10 @@ type Store struct {
 	health        healthTracker
 	readErrors    host.ReadErrorTracker
 	recentIndexes indexCache
-	recentEntries entryCache
-	idleScanners  sync.Pool // of *logScanner
+	// extractionMemory has no reservation. Each Extractor gets a copy.
+	extractionMemory extractionMemory
+	recentEntries    entryCache
+	idleScanners     sync.Pool // of *logScanner
 
 	spares          sparePool
 	abandonedFiles  sync.Map // set of File

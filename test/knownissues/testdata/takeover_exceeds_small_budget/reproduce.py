@@ -5,7 +5,7 @@ import os, subprocess, sys, time
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
 from stress_cluster import *
 
-BUDGET_MEBIBYTES = 160
+BUDGET_MEBIBYTES = 256  # the lowest that a node accepts
 
 def is_assembly_full(cluster: Cluster) -> bool:
     lines = cluster.call_node(0, 2, "GET", "/metrics")[2].decode().splitlines()
