@@ -234,3 +234,26 @@ func (r *fragmentReceivers) visitFragment(index int, fragment []byte) (nextIndex
 	}
 	return r.firstKey + found.to - found.from
 }
+
+// loadDirectory returns the directory of a final log, or nil if this node lacks it.
+func (s *Service) loadDirectory(key epochlog.Key) *epochlog.Directory {
+	extents, _ := s.replicas.getFinalExtents(key.Stream, key.Epoch, key.Epoch)
+	if len(extents) == 0 {
+		return nil
+	}
+	cacheKey := epochlog.DirectoryKey{Key: key, LogSize: extents[0].Size}
+	directory := s.directories.FindDirectory(cacheKey)
+	if directory != nil {
+		return directory
+	}
+	err := s.useIndex(key.Stream, extents[0], func(index epochlog.Index) (err error) {
+		directory, err = index.ReadDirectory()
+		return err
+	})
+	if err != nil {
+		s.reportReadError(key, err)
+		return nil
+	}
+	s.directories.AddDirectory(cacheKey, directory)
+	return directory
+}

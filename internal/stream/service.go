@@ -107,7 +107,7 @@ type Service struct {
 	scanner      otlp.Scanner
 	derivations  singleflight.Group
 	extractions  *extractionQueue
-	directories  *directoryCache
+	directories  *epochlog.DirectoryCache
 	dictionaries otlp.Dictionaries
 	cacheBudget  atomic.Int64
 	// partialIndexes maps an epochlog.Derivation to a partialIndex. partialSize is their total size.
@@ -132,7 +132,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{config: config, store: store, queue: newAppendQueue(config.SummaryBudget)}
 	readBudget := min(cmp.Or(config.TemplateBudget/readBudgetDivisor, maxReadBudget), maxReadBudget)
 	s.extractions = newExtractionQueue(config.Gate.GetCoreCount(), readBudget)
-	s.directories = newDirectoryCache(readBudget)
+	s.directories = epochlog.NewDirectoryCache(readBudget)
 	s.dictionaries.MemoryBudget = config.TemplateBudget / 2
 	store.SetExtractionBudget(config.ExtractionBudget)
 	store.SetDefinitionBudget(config.TemplateBudget / 2)
