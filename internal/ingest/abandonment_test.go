@@ -37,3 +37,14 @@ func TestRequestThatIsAbandonedDuringAClockCheckIsNotSaved(t *testing.T) {
 	require.ErrorIs(t, request.startAppend(new(summary.Batch)), errAbandoned)
 	require.Empty(t, f.calls)
 }
+
+func TestRequestPastItsArrivalDeadlineIsAbandonedAndRecordsNoRefusal(t *testing.T) {
+	f := startFixture(t, otlptest.Protobuf, Config{RecordRefusal: func() { t.Error("a refusal was recorded") }}, nil)
+	header := grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}, ArrivalDeadline: "1"}
+	call, err := f.newHandler().StartCall(header)
+	require.NoError(t, err)
+	request := &call.(*grpcCall).export
+	defer request.releaseMemory()
+	require.NoError(t, request.appendPayload(encodeRequest(0)))
+	require.Equal(t, abandoned, f.recordFailure(request.startAppend(new(summary.Batch))).outcome)
+}

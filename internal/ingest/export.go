@@ -275,6 +275,9 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 		e.commit, e.arrival, err = e.receiver.config.Appender.StartAppend(e.getLoggedPayload(), batch)
 		if err == nil {
 			return nil
+		}
+		if errors.Is(err, stream.ErrPastDeadline) {
+			return &requestError{abandoned, err}
 		} else if !errors.Is(err, stream.ErrStaleRules) {
 			break
 		}

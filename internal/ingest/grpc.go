@@ -30,8 +30,7 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 	err := grpcserver.Serve(ctx, listener, grpcserver.Config{
 		NewHandler:       r.newHandler,
 		AcceptEncoding:   supportedEncodings,
-		MaxConnections:   r.config.MaxConnections,
-		RecordExcess:     r.recordExcessConnection,
+		Connections:      r.grpcConnections,
 		HandshakeTimeout: r.config.HandshakeTimeout,
 		TransferTimeout:  r.config.TransferTimeout,
 		ShutdownTimeout:  r.config.ShutdownTimeout + shutdownResponseTimeout,
@@ -45,7 +44,8 @@ func (r *Receiver) serveGRPC(ctx context.Context, listener net.Listener) error {
 // grpcHandler implements grpcserver.Handler.
 type grpcHandler struct {
 	*Receiver
-	client admission.Client
+	client    admission.Client
+	isTrusted bool
 	// getQuota is nil if the Receiver takes no frames.
 	getQuota func() frame.Quota
 }
@@ -70,6 +70,10 @@ func (r *grpcHandler) StartCall(header grpcserver.Header) (grpcserver.Call, erro
 	call := new(grpcCall)
 	if err := r.admitExport(&call.export, &r.client, header); err != nil {
 		return nil, r.recordFailure(err)
+	}
+	if !r.isTrusted {
+		r.isTrusted = true
+		r.grpcConnections.TrustClient(header.RemoteAddress)
 	}
 	if header.Replay != "" {
 		if err := call.admitReplay(header.Replay); err != nil {

@@ -20,7 +20,6 @@ import (
 	"flowdedup/internal/ingest/admission"
 	"flowdedup/internal/ingest/grpcserver"
 	"flowdedup/internal/ingest/httpserver"
-	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/security"
 )
 
@@ -31,10 +30,8 @@ const (
 )
 
 func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
-	table := connlimit.NewTable(r.config.MaxConnections)
-	table.RecordExcess = r.recordExcessConnection
 	err := httpserver.Serve(ctx, listener, httpserver.Config{
-		NewHandler: r.newHTTPHandler, Route: r.config.RouteHTTP, Connections: table, Logger: r.config.Logger,
+		NewHandler: r.newHTTPHandler, Route: r.config.RouteHTTP, Connections: r.httpConnections, Logger: r.config.Logger,
 		HandshakeTimeout: r.config.HandshakeTimeout, TransferTimeout: r.config.TransferTimeout,
 		IdleTimeout: r.config.IdleTimeout,
 		GetShutdownTimeout: func() time.Duration {
@@ -49,9 +46,10 @@ func (r *Receiver) serveHTTP(ctx context.Context, listener net.Listener) error {
 
 // httpHandler implements httpserver.Handler.
 type httpHandler struct {
-	receiver *Receiver
-	client   admission.Client
-	grant    security.Grant
+	receiver  *Receiver
+	client    admission.Client
+	grant     security.Grant
+	isTrusted bool
 	// The response to the first request after expiresAt closes the connection.
 	expiresAt, connectedAt time.Time
 
@@ -109,6 +107,10 @@ func (h *httpHandler) StartCall(
 	header.Caller = caller
 	if err := h.receiver.admitExport(&call.export, &h.client, header); err != nil {
 		return call, err
+	}
+	if !h.isTrusted {
+		h.isTrusted = true
+		h.receiver.httpConnections.TrustClient(header.RemoteAddress)
 	}
 	call.isAdmitted, call.isJSON = true, h.isJSON
 	if h.contentTypeError != nil {

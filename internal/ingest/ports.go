@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/ingest/grpcserver"
+	"flowdedup/internal/platform/connlimit"
 	"flowdedup/internal/platform/host"
 )
 
@@ -78,11 +79,20 @@ func (r *Receiver) serveDuringLease(ctx context.Context, grpcListener, httpListe
 	return servers.Wait()
 }
 
+func (r *Receiver) newConnectionTable() *connlimit.Table {
+	table := connlimit.NewTable(r.config.MaxConnections)
+	table.RecordExcess = r.recordExcessConnection
+	return table
+}
+
 // recordExcessConnection counts a connection that a full port closes as a refused request, since it may carry spans.
-func (r *Receiver) recordExcessConnection() {
-	r.config.RecordRefusal()
-	r.lastExcessTime.Store(new(time.Now()))
-	r.counters.requests[refused].Add(1)
+// The surplus of an address that exports on none of its connections is that client's doing.
+func (r *Receiver) recordExcessConnection(isSurplus bool) {
+	if !isSurplus {
+		r.config.RecordRefusal()
+		r.lastExcessTime.Store(new(time.Now()))
+		r.counters.requests[refused].Add(1)
+	}
 	if minute := time.Now().Unix() / 60; r.fullPortLogMinute.Swap(minute) != minute {
 		r.config.Logger.Warn("closing connections, because an OTLP port is full: raise RLIMIT_NOFILE or add nodes",
 			"max_connections", r.config.MaxConnections)

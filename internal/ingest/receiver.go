@@ -135,12 +135,13 @@ type Receiver struct {
 	// lastExcessTime, unless nil, is when a full port last closed a connection.
 	lastExcessTime atomic.Pointer[time.Time]
 
-	config          Config
-	scanner         otlp.Scanner
-	budget          memoryBudget
-	queue           *admission.Queue
-	obsoleteClients obsoleteClients
-	commits         pendingCommits
+	config                           Config
+	scanner                          otlp.Scanner
+	budget                           memoryBudget
+	queue                            *admission.Queue
+	obsoleteClients                  obsoleteClients
+	commits                          pendingCommits
+	grpcConnections, httpConnections *connlimit.Table
 	// batches pools *summary.Batch.
 	batches  sync.Pool
 	counters counters
@@ -168,6 +169,7 @@ func New(config Config) *Receiver {
 	receiver.batches.New = func() any { return new(summary.Batch) }
 	receiver.appendContext, receiver.cancelAppends = context.WithCancel(context.Background())
 	receiver.queue = admission.NewQueue(receiver.getLoad, config.GetTime, config.Metrics)
+	receiver.grpcConnections, receiver.httpConnections = receiver.newConnectionTable(), receiver.newConnectionTable()
 	receiver.registerMetrics()
 	return receiver
 }

@@ -75,6 +75,9 @@ func (f *fixture) StartAppend(payload otlp.Payload, batch *summary.Batch) (strea
 		f.rulesFrom.Add(1000)
 		return nil, 0, stream.ErrStaleRules
 	}
+	if batch.ArrivalDeadline != 0 && batch.ArrivalDeadline < testArrival {
+		return nil, 0, stream.ErrPastDeadline
+	}
 	call := appendCall{payload.Compression, bytes.Clone(payload.Data), batch.RulesVersion, make(chan error, 1)}
 	f.calls <- call
 	return &call, testArrival, nil

@@ -197,9 +197,35 @@ func TestFullPortIsReportedAndRecordsARefusal(t *testing.T) {
 		var refusalCount atomic.Int64
 		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusal: func() { refusalCount.Add(1) }}
 		f := startFixture(t, contentType, config, nil)
+		f.sendAndSave(t, "identity", encodeRequest(0))
 		require.False(t, f.HasFullPort())
-		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), 9)
+		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), 8)
 		require.True(t, f.HasFullPort())
 		require.EqualValues(t, 1, refusalCount.Load(), contentType)
 	}
+}
+
+func TestClientThatFillsAPortWithoutExportingRecordsNoRefusal(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has several loopback addresses")
+	}
+	recordRefusal := func() { t.Error("a refusal was recorded") }
+	config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusal: recordRefusal}
+	runForEachProtocol(t, config, func(t *testing.T, f *fixture) {
+		f.openIdleConnections(t, net.IPv4(127, 0, 0, 2), 9)
+		f.sendAndSave(t, "identity", encodeRequest(0))
+		require.False(t, f.HasFullPort())
+	})
+}
+
+func TestOnlyConnectionOfAnAddressRecordsARefusalAtAFullPort(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has several loopback addresses")
+	}
+	var refusalCount atomic.Int64
+	config := Config{MaxConnections: 1, HandshakeTimeout: time.Hour, RecordRefusal: func() { refusalCount.Add(1) }}
+	f := startFixture(t, otlptest.Protobuf, config, nil)
+	f.sendAndSave(t, "identity", encodeRequest(0))
+	f.openIdleConnections(t, net.IPv4(127, 0, 0, 2), 1)
+	require.EqualValues(t, 1, refusalCount.Load())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/archive"
@@ -65,6 +66,8 @@ type pipeline struct {
 	usage        *usage.Meter
 	eraser       *eraser.Service
 	receiver     *ingest.Receiver
+	// hasReceiver is true once receiver is set.
+	hasReceiver atomic.Bool
 	// exporter is nil without an export endpoint.
 	exporter *export.Service
 	// archive is nil without an archive.
@@ -151,7 +154,7 @@ func (p *pipeline) startStreams() error {
 	if p.streams, err = stream.New(stream.Config{
 		Host: n.Host, Directory: n.getPath("streams"), Process: n.process, Catalog: catalog,
 		Transport: n.transport, ReadBatcher: p.batcher,
-		CheckCopySpace: p.disk.checkCopySpace, RecordRelease: catalog.RecordRelease,
+		CheckCopySpace: p.disk.checkCopySpace, RecordRelease: catalog.RecordRelease, HasOpenPorts: p.hasOpenPorts,
 		MaxCommitDelay: n.MaxCommitDelay, TemplateBudget: n.MemoryBudget / templateMemoryDivisor,
 		ExtractionBudget: n.MemoryBudget / extractionMemoryDivisor,
 		SummaryBudget:    n.MemoryBudget / summaryMemoryDivisor, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
@@ -236,6 +239,7 @@ func (p *pipeline) startReceiver() error {
 		MaxConnectionAge: n.MaxConnectionAge,
 		MaxInFlightBytes: n.MemoryBudget / ingestMemoryDivisor, Logger: n.Logger, Metrics: n.Metrics,
 	})
+	p.hasReceiver.Store(true)
 	n.startComponent("agent directory", func(ctx context.Context) error {
 		return directory.Run(ctx, p.receiver.GetTotals)
 	})
@@ -244,6 +248,8 @@ func (p *pipeline) startReceiver() error {
 	n.Logger.Info("receiving spans", "otlp_grpc", n.Listen.OTLPGRPC, "otlp_http", n.Listen.OTLPHTTP)
 	return nil
 }
+
+func (p *pipeline) hasOpenPorts() bool { return p.hasReceiver.Load() && !p.receiver.HasClosedPorts() }
 
 func (p *pipeline) recordRejection(rejection usage.Rejection) {
 	p.rejected.RecordTraces(rejection.TraceIDs)

@@ -34,13 +34,14 @@ var (
 	ErrRefused = errors.New("cannot log the request")
 	// ErrQueueFull is the ErrRefused of an overload.
 	ErrQueueFull = fmt.Errorf("%w: the append queue is full", ErrRefused)
+	// ErrPastDeadline is the ErrRefused of a request that its client has given up.
+	ErrPastDeadline = fmt.Errorf("%w: the deadline for its arrival has passed", ErrRefused)
 	// ErrStaleRules means that the request was not saved and must be scanned again under GetRules.
 	ErrStaleRules = errors.New("identity rules changed during the scan")
 
 	errNoFollower    = fmt.Errorf("%w: no other node is available for the second copy", ErrRefused)
 	errDiskFailed    = fmt.Errorf("%w: the disk is stalled or failing", ErrRefused)
 	errQueueClosed   = fmt.Errorf("%w: %w", ErrRefused, errShutdown)
-	errPastDeadline  = fmt.Errorf("%w: the deadline for its arrival has passed", ErrRefused)
 	errAppendTimeout = fmt.Errorf("request was not synced on two nodes within %v", appendTimeout)
 	// errCommitted is the cause with which a committed group's outcome ends.
 	errCommitted = errors.New("committed")
@@ -188,7 +189,7 @@ func (q *appendQueue) reserveRecord(
 	case q.isFull():
 		return queuedRecord{}, ErrQueueFull
 	case batch.ArrivalDeadline != 0 && arrival > batch.ArrivalDeadline:
-		return queuedRecord{}, errPastDeadline
+		return queuedRecord{}, ErrPastDeadline
 	}
 	record := epochlog.Record{Compression: payload.Compression, Payload: payload.Data}
 	size := int64(len(record.Payload) + len(batch.Runs))

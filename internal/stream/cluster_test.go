@@ -51,7 +51,8 @@ type testNode struct {
 	service *stream.Service
 	stop    func()
 	// clockError is that of the node's catalog.
-	clockError atomic.Int64
+	clockError     atomic.Int64
+	hasClosedPorts atomic.Bool
 	// diskHook, unless nil, runs before each disk operation of the next process.
 	diskHook errorfs.InjectorFunc
 	// gate is that of the next process.
@@ -102,6 +103,7 @@ func (c *testCluster) startNode(node *testNode) {
 		Host: machine, Directory: "/streams", Process: node.process, Transport: peers, Logger: logger,
 		Catalog:     catalog{sharedState: c.metadata, process: node.process, lifetime: ctx, clockError: &node.clockError},
 		ReadBatcher: batcher, Gate: node.gate, CheckCopySpace: node.checkCopySpace,
+		HasOpenPorts: func() bool { return !node.hasClosedPorts.Load() },
 	})
 	require.NoError(c.t, err)
 	var running sync.WaitGroup

@@ -111,8 +111,8 @@ func (o *outputSet) run(ctx context.Context) {
 // checkWriter returns the reason for which self must have no open stream, if any.
 func (o *outputSet) checkWriter(current *state.State, self *state.Member) error {
 	fault, health := current.GetEvictionFault(o.service.config.Process.Node), o.service.store.GetHealth()
-	switch {
-	case self == nil || self.IsLeaving:
+	switch hasOpenPorts := o.service.config.HasOpenPorts; {
+	case self == nil || self.IsLeaving && (hasOpenPorts == nil || !hasOpenPorts()):
 		return errShutdown
 	case self.IsDown && health.WriteLatency > state.SlowDiskLatency,
 		fault == state.FaultSlowDisk && health.GetMaxLatency() > state.SuspectDiskLatency:
@@ -132,6 +132,9 @@ func (o *outputSet) reconcileStreams(ctx context.Context, state *state.State) {
 			stream.stop(cause)
 		}
 		return
+	}
+	if self.IsLeaving {
+		return // It can open no stream, and keeps those that it has for the requests in progress.
 	}
 	selectedCount := 0
 	for _, follower := range o.addFallbackFollowers(state, o.rankFollowers(state)) {

@@ -64,6 +64,9 @@ type Config struct {
 	// CheckCopySpace, if set, returns an error unless other nodes' records may increase Status.StoredBytes to
 	// storedBytes. isUrgent is true for a new block, and for a file whose read has failed. It must not block.
 	CheckCopySpace func(storedBytes int64, isUrgent bool) error
+	// HasOpenPorts, if set, reports whether requests can still be appended. A node that is being removed keeps its
+	// streams until then.
+	HasOpenPorts func() bool
 	// RecordRelease, if set, is called before a released log leaves store.
 	RecordRelease func(store *epochlog.Store, file epochlog.File) error
 	Gate          *priority.Gate

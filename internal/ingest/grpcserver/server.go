@@ -121,10 +121,7 @@ type Config struct {
 	NewHandler func() Handler
 	// AcceptEncoding is the value of the grpc-accept-encoding header.
 	AcceptEncoding string
-	// MaxConnections is the size of the connlimit.Table.
-	MaxConnections int
-	// RecordExcess is connlimit.Table.RecordExcess, and may be nil.
-	RecordExcess func()
+	Connections    *connlimit.Table
 	// HandshakeTimeout bounds the TLS handshake and the HTTP/2 preface.
 	HandshakeTimeout time.Duration
 	// TransferTimeout bounds the time from a request's headers to its last byte, and each write.
@@ -147,10 +144,8 @@ func GetShutdownTimeout(ctx context.Context, timeout time.Duration) time.Duratio
 // Serve accepts connections until ctx ends or listener is closed. It then sends GOAWAY, and returns when all
 // connections are closed and all calls have ended. A TLS listener must offer "h2" through ALPN.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	table := connlimit.NewTable(config.MaxConnections)
-	table.RecordExcess = config.RecordExcess
 	statuses := &statusEncoder{acceptEncoding: config.AcceptEncoding}
-	return table.ServeListener(ctx, listener, func(ctx context.Context, socket net.Conn) {
+	return config.Connections.ServeListener(ctx, listener, func(ctx context.Context, socket net.Conn) {
 		serveConnection(ctx, socket, &config, statuses)
 	})
 }

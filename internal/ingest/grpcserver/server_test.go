@@ -24,6 +24,8 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"flowdedup/internal/testkit/simhost"
+
+	"flowdedup/internal/platform/connlimit"
 )
 
 const (
@@ -101,7 +103,7 @@ func runWithServer(t *testing.T, check func(*testing.T, *echoServer)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		server := &echoServer{listener: simhost.NewLoopback(), cancel: cancel, waitingCallers: make(chan Caller, 3)}
 		config := Config{
-			MaxConnections: 2, HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
+			Connections: connlimit.NewTable(2), HandshakeTimeout: 10 * time.Second, TransferTimeout: 30 * time.Second,
 			ShutdownTimeout: 5 * time.Second,
 			NewHandler:      func() Handler { return server },
 		}

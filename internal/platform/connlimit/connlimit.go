@@ -24,20 +24,26 @@ func FitToDescriptors(maxCount, divisor int) int {
 
 // Table has the open connections of one port. It is safe for concurrent use.
 type Table struct {
-	// RecordExcess, unless nil, is called before the table closes a connection. Set it before the first use.
-	RecordExcess func()
+	// RecordExcess, unless nil, is called before the table closes a connection. isSurplus is true if its address keeps
+	// other connections, and TrustClient was called for none. Set it before the first use.
+	RecordExcess func(isSurplus bool)
 
 	maxCount int
 
-	mutex sync.Mutex
-	// clients has the connections of each address, oldest first.
-	clients  map[string]*list.List
+	mutex    sync.Mutex
+	clients  map[string]*client
 	elements map[net.Conn]*list.Element
+}
+
+// client has the connections of one address, oldest first.
+type client struct {
+	list.List
+	isTrusted bool
 }
 
 // NewTable returns a table for up to maxCount connections.
 func NewTable(maxCount int) *Table {
-	return &Table{maxCount: maxCount, clients: map[string]*list.List{}, elements: map[net.Conn]*list.Element{}}
+	return &Table{maxCount: maxCount, clients: map[string]*client{}, elements: map[net.Conn]*list.Element{}}
 }
 
 // ServeListener calls serve on a new goroutine for each connection that stays open, until ctx ends or listener is
@@ -70,9 +76,9 @@ func (t *Table) ServeListener(ctx context.Context, listener net.Listener, serve 
 // AddConnection reports whether socket stays open. If the table is full, it closes the newest connection of the
 // address that has the most, which can be socket.
 func (t *Table) AddConnection(socket net.Conn) bool {
-	excess := t.insertConnection(socket)
+	excess, isSurplus := t.insertConnection(socket)
 	if excess != nil && t.RecordExcess != nil {
-		t.RecordExcess()
+		t.RecordExcess(isSurplus)
 	}
 	if excess != nil {
 		_ = host.GetSocket(excess).Close() // The write of a TLS close_notify alert could block.
@@ -81,16 +87,16 @@ func (t *Table) AddConnection(socket net.Conn) bool {
 }
 
 // insertConnection returns nil, or the connection that it has removed.
-func (t *Table) insertConnection(socket net.Conn) (excess net.Conn) {
+func (t *Table) insertConnection(socket net.Conn) (excess net.Conn, isSurplus bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := getClientAddress(socket)
 	if t.clients[address] == nil {
-		t.clients[address] = list.New()
+		t.clients[address] = new(client)
 	}
 	longest := t.clients[address]
 	if t.elements[socket] = longest.PushBack(socket); len(t.elements) <= t.maxCount {
-		return nil
+		return nil, false
 	}
 	for _, connections := range t.clients {
 		if connections.Len() > longest.Len() {
@@ -99,7 +105,16 @@ func (t *Table) insertConnection(socket net.Conn) (excess net.Conn) {
 	}
 	excess = longest.Back().Value.(net.Conn)
 	t.deleteConnection(excess)
-	return excess
+	return excess, longest.Len() > 0 && !longest.isTrusted
+}
+
+// TrustClient records that remoteAddress has sent an authorized request, until its host has no connection.
+func (t *Table) TrustClient(remoteAddress string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if address, _, _ := net.SplitHostPort(remoteAddress); t.clients[address] != nil {
+		t.clients[address].isTrusted = true
+	}
 }
 
 // RemoveConnection ignores a socket that is not in the table.

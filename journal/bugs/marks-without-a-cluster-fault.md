@@ -1,0 +1,14 @@
+# One client, or a planned removal, marked every record
+
+Model testers found the first two on real processes. The third was a documented limit.
+Each event set `may_be_partial` on all records of 105 s, although the cluster had no fault.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 3 s of packet loss at one agent (`one_delayed_agent_marks_all_records`) | TCP delivered an attempt after its arrival deadline, which counted as a refusal | It is `abandoned`, like a direct client's request that has timed out | `TestRequestPastItsArrivalDeadlineIsAbandonedAndRecordsNoRefusal` |
+| `node remove` with direct clients (`node_removal_marks_all_records`) | `IsLeaving` stopped the streams while the servers still finished their requests | The streams stop once the ports have closed | `TestLeavingWriterAppendsUntilItsPortsHaveClosed` |
+| A client without a credential fills an OTLP port | Every connection that the port closed was a refusal | It is none if the address keeps other connections, and has sent an authorized export on none of them | `TestClientThatFillsAPortWithoutExportingRecordsNoRefusal` |
+
+The port still marks when it closes an address's only connection, or one of an address that exports. That address may be a proxy, whose closed connection had other clients' spans.
+
+Cost: a removal waits up to the shutdown timeout longer, and a connection takes one lock at its first export.
