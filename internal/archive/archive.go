@@ -37,8 +37,12 @@ const (
 	maxReadCount   = 128
 )
 
-// readTimeout ends a read that the store never answers. The search for links has no deadline of its own.
-const readTimeout = time.Minute
+const (
+	// readTimeout ends a read that the store never answers. The search for links has no deadline of its own.
+	readTimeout = time.Minute
+	// A read that its caller abandons after slowReadDuration counts as failed.
+	slowReadDuration = 3 * time.Second
+)
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -63,6 +67,9 @@ type Service struct {
 	uploadSlots, readSlots       *semaphore.Weighted
 	uploadedBytes, uploadedCount prometheus.Counter
 	skippedCount                 prometheus.Counter
+	unreadable                   unreadableObjects
+	// accessCheckedAt belongs to updateAccess.
+	accessCheckedAt time.Time
 
 	mutex sync.Mutex
 	// Each field of status has one writer, which may read it without mutex. Slices are replaced, and never modified.
@@ -77,7 +84,11 @@ func New(config Config) *Service {
 		status:        state.ArchiveStatus{URL: config.Objects.GetURL(), Retention: config.Retention},
 		uploadedBytes: factory.NewCounter("uploaded_bytes_total", "Size of the objects that this node has written."),
 		uploadedCount: factory.NewCounter("uploaded_objects_total", "Objects that this node has written."),
-		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that found an object missing or damaged."),
+		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that found an object unreadable or damaged."),
+	}
+	s.unreadable.byName = map[string]unreadableObject{}
+	if id := config.Transport.GetClusterID(); id != config.View.GetState().ClusterID {
+		s.status.IncarnationID = id
 	}
 	factory.AddGauge("missed_seconds", "Length of the periods within the retention that the archive has missed.",
 		s.sumMissedSeconds)
@@ -87,7 +98,7 @@ func New(config Config) *Service {
 
 func (s *Service) sumMissedSeconds() (seconds float64) {
 	if archive := s.config.View.GetState().Archive; archive != nil {
-		for _, missed := range archive.Missed {
+		for _, missed := range archive.ListGaps() {
 			seconds += missed.To.Sub(missed.From).Seconds()
 		}
 	}
@@ -100,8 +111,10 @@ func (s *Service) GetStatus() *state.ArchiveStatus {
 		return nil
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return new(s.status)
+	status := s.status
+	s.mutex.Unlock()
+	status.Unreadable, status.Damaged = s.unreadable.describe(false), s.unreadable.describe(true)
+	return &status
 }
 
 // CheckURL returns an error unless s, which may be nil, accesses the archive of current.

@@ -3,13 +3,16 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/stream"
 	"flowdedup/internal/stream/epochlog"
@@ -39,15 +42,37 @@ func (s *Service) NewFetcher(current *state.State) *Fetcher {
 func (f *Fetcher) FetchTrace(
 	ctx context.Context, location stream.TraceLocation, maxSize int,
 ) (stream.FetchedTrace, error) {
-	traces, err := f.fetchTraces(ctx, []stream.TraceLocation{location}, maxSize, func(err error) error { return err })
+	readObject := func(_ context.Context, _ object, read func() error) error { return read() }
+	traces, err := f.fetchTraces(ctx, []stream.TraceLocation{location}, maxSize, readObject)
 	return traces[0], err
 }
 
-// FetchTraces is stream.Service.FetchTraces for distinct windows. The positions in missing or damaged objects are lost.
+// FetchTraces is stream.Service.FetchTraces for distinct windows. The positions in damaged objects are lost. Another
+// object that cannot be read gives an UnreadError.
 func (s *Service) FetchTraces(
 	ctx context.Context, locations []stream.TraceLocation, maxSize int,
 ) ([]stream.FetchedTrace, error) {
-	return s.NewFetcher(s.config.View.GetState()).fetchTraces(ctx, locations, maxSize, s.skipPermanentError)
+	current := s.config.View.GetState()
+	call := s.newPartialRead(current)
+	traces, err := s.NewFetcher(current).fetchTraces(ctx, locations, maxSize, call.readObject)
+	if err != nil || len(call.unread) == 0 {
+		return traces, err
+	}
+	unread := &UnreadError{map[model.TraceID][]UnreadPeriod{}}
+	for _, location := range locations {
+		for _, position := range location.Positions {
+			target := getLogObject(current, epochlog.Key{Stream: position.Stream, Epoch: position.Epoch})
+			if period, isUnread := call.unread[target]; isUnread {
+				unread.Periods[location.ID] = []UnreadPeriod{period}
+			}
+		}
+	}
+	return nil, unread
+}
+
+func getLogObject(current *state.State, key epochlog.Key) object {
+	period := current.GetArchivePeriod(current.Settings.GetEpochStart(key.Epoch))
+	return newObject(current, period).selectStream(key.Stream)
 }
 
 // fragmentRead is the read of one trace's spans from the request with ordinal.
@@ -63,9 +88,10 @@ type fetch struct {
 	remainingSize atomic.Int64
 }
 
-// fetchTraces passes the error of each log through convertError.
+// fetchTraces reads each log through readObject.
 func (f *Fetcher) fetchTraces(
-	ctx context.Context, locations []stream.TraceLocation, maxSize int, convertError func(error) error,
+	ctx context.Context, locations []stream.TraceLocation, maxSize int,
+	readObject func(context.Context, object, func() error) error,
 ) ([]stream.FetchedTrace, error) {
 	traces, readsByLog := make([]stream.FetchedTrace, len(locations)), map[epochlog.Key][]fragmentRead{}
 	for traceIndex, location := range locations {
@@ -81,10 +107,12 @@ func (f *Fetcher) fetchTraces(
 	logs, ctx := errgroup.WithContext(ctx)
 	logs.SetLimit(concurrentLogCount)
 	for key, reads := range readsByLog {
-		period := f.state.GetArchivePeriod(f.state.Settings.GetEpochStart(key.Epoch))
-		reader := cmp.Or(f.readers[period], new(epochlog.RemoteReader))
-		f.readers[period] = reader
-		logs.Go(func() error { return convertError(call.readLog(ctx, reader, period, key, reads)) })
+		target := getLogObject(f.state, key)
+		reader := cmp.Or(f.readers[target.Period], new(epochlog.RemoteReader))
+		f.readers[target.Period] = reader
+		logs.Go(func() error {
+			return readObject(ctx, target, func() error { return call.readLog(ctx, reader, target, key, reads) })
+		})
 	}
 	err := logs.Wait()
 	for index := range traces {
@@ -95,13 +123,18 @@ func (f *Fetcher) fetchTraces(
 
 // readLog performs reads, which are of the log of key. It skips those whose every copy was lost before the upload.
 func (f *fetch) readLog(
-	ctx context.Context, reader *epochlog.RemoteReader, period model.TimeRange, key epochlog.Key, reads []fragmentRead,
-) error {
-	name := object{Period: period, Stream: key.Stream}.getName(f.state)
+	ctx context.Context, reader *epochlog.RemoteReader, target object, key epochlog.Key, reads []fragmentRead,
+) (err error) {
+	name, period := target.getName(f.state), target.Period
+	defer func() { f.service.recordFailure(name, period, err) }()
 	var section []byte
 	var logOffset int64
-	err := f.service.visitSections(ctx, name, []int{int(key.Epoch - f.state.Settings.GetEpoch(period.From))},
+	err = f.service.visitSections(ctx, name, []int{int(key.Epoch - f.state.Settings.GetEpoch(period.From))},
 		func(_ int, data []byte, end int64) { section, logOffset = data, end })
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, host.ErrMissingDirectory) &&
+		slices.ContainsFunc(f.state.Archive.ListGaps(), period.Overlaps) {
+		return nil // The object was never written, and the period is reported as missed.
+	}
 	if err != nil || len(section) == 0 {
 		return err
 	}

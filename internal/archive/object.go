@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
+	"time"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
@@ -20,6 +20,23 @@ type object struct {
 	Period model.TimeRange
 	Stream model.StreamID `cbor:",omitempty"`
 	Group  int            `cbor:",omitempty"`
+	// WriterID keeps the objects of a cluster's incarnations apart. See state.Archive.
+	WriterID uint64 `cbor:",omitempty"`
+}
+
+// newObject returns the index of group 0 of period, which every uploaded period has.
+func newObject(current *state.State, period model.TimeRange) object {
+	return object{Period: period, WriterID: current.Archive.GetWriterID(period)}
+}
+
+func (o object) selectGroup(group int) object {
+	o.Group = group
+	return o
+}
+
+func (o object) selectStream(id model.StreamID) object {
+	o.Stream = id
+	return o
 }
 
 func getDirectory(current *state.State) string { return fmt.Sprintf("%016x", current.ClusterID) }
@@ -28,10 +45,14 @@ func getDirectory(current *state.State) string { return fmt.Sprintf("%016x", cur
 func formatTime(start model.Time) string { return start.UTC().Format("20060102T150405.000Z") }
 
 func (o object) getName(current *state.State) string {
-	if o.Stream != 0 {
-		return fmt.Sprintf("%s/%s-%d.logs", getDirectory(current), formatTime(o.Period.From), o.Stream)
+	prefix := getDirectory(current) + "/" + formatTime(o.Period.From)
+	if o.WriterID != 0 {
+		prefix += fmt.Sprintf("-%016x", o.WriterID)
 	}
-	return fmt.Sprintf("%s/%s-%d.index", getDirectory(current), formatTime(o.Period.From), o.Group)
+	if o.Stream != 0 {
+		return fmt.Sprintf("%s-%d.logs", prefix, o.Stream)
+	}
+	return fmt.Sprintf("%s-%d.index", prefix, o.Group)
 }
 
 // An object is a table of entries, followed by the sections that they locate.
@@ -55,11 +76,21 @@ func appendEntry(table []byte, name string, index int, offset int64, section []b
 // errDamaged is the error for a section that fails its checksum.
 var errDamaged = errors.New("is damaged")
 
-// isPermanent reports whether err is of an object that is missing or damaged, so that a retry cannot succeed.
-func isPermanent(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, epochlog.ErrMissing) ||
-		errors.Is(err, io.EOF)
+// isDamage reports whether err is of an object that was read and has wrong content, so that a retry cannot succeed.
+func isDamage(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, epochlog.ErrMissing) || errors.Is(err, io.EOF)
 }
+
+// readError is a read that the store has failed. That includes a missing object, which returns with its mount.
+type readError struct {
+	error
+	offset int64
+	size   int
+	// isTimeout is true if the store has not answered within readTimeout.
+	isTimeout bool
+}
+
+func (e *readError) Unwrap() error { return e.error }
 
 // entry is an encoded element of a table.
 type entry []byte
@@ -115,7 +146,12 @@ func (s *Service) readRange(ctx context.Context, name string, offset int64, size
 	}
 	defer s.readSlots.Release(1)
 	s.config.Gate.YieldToRequests()
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	limitedContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return s.config.Objects.ReadRange(ctx, name, offset, size)
+	startTime := time.Now()
+	data, err := s.config.Objects.ReadRange(limitedContext, name, offset, size)
+	if err == nil || isDamage(err) || ctx.Err() != nil && time.Since(startTime) < slowReadDuration {
+		return data, err
+	}
+	return nil, &readError{err, offset, size, ctx.Err() == nil && limitedContext.Err() != nil}
 }

@@ -52,10 +52,11 @@ func listGroupQueries(current *state.State, ids []model.TraceID) (queries []*gro
 // readIndex returns the records of the IDs of query in an uploaded period.
 func (s *Service) readIndex(
 	ctx context.Context, current *state.State, period model.TimeRange, query *groupQuery,
-) (records assembly.Records, _ error) {
-	name := object{Period: period, Group: query.group}.getName(current)
+) (records assembly.Records, err error) {
+	name := newObject(current, period).selectGroup(query.group).getName(current)
+	defer func() { s.recordFailure(name, period, err) }()
 	var sections []int
-	err := s.visitSections(ctx, name, query.filterIndexes, func(index int, filter []byte, _ int64) {
+	err = s.visitSections(ctx, name, query.filterIndexes, func(index int, filter []byte, _ int64) {
 		section := index - countSections(current, query.group)
 		for hash := range maps.Values(query.hashes[section]) {
 			if len(filter) > 0 && bloom.Filter(filter).MayContain(hash) {
@@ -139,7 +140,7 @@ func (s *Service) FindRecords(
 }
 
 // FindWindows returns the windows of ids that opened in starts, which must precede the archive's cursor, in ascending
-// order. It skips missed periods, and objects that are missing or damaged.
+// order. It skips missed periods and damaged objects. With an UnreadError, it returns the windows of the other objects.
 func (s *Service) FindWindows(
 	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 ) (map[model.TraceID][]assembly.Window, error) {
@@ -147,9 +148,14 @@ func (s *Service) FindWindows(
 	if err := s.CheckURL(current); err != nil {
 		return nil, err
 	}
-	read := func(ctx context.Context, period model.TimeRange, query *groupQuery) (assembly.Records, error) {
-		records, err := s.readIndex(ctx, current, period, query)
-		return records, s.skipPermanentError(err)
+	call := s.newPartialRead(current)
+	read := func(ctx context.Context, period model.TimeRange, query *groupQuery) (records assembly.Records, _ error) {
+		target := newObject(current, period).selectGroup(query.group)
+		err := call.readObject(ctx, target, func() (err error) {
+			records, err = s.readIndex(ctx, current, period, query)
+			return err
+		})
+		return records, err
 	}
 	starts.From = max(starts.From, current.Archive.From)
 	records, err := searchPeriods(ctx, current, starts, listGroupQueries(current, ids), read)
@@ -166,14 +172,17 @@ func (s *Service) FindWindows(
 			found[index].MayHaveLateSpans = hasLateSpans[id] || found[index].Start >= coveredTo
 		}
 	}
-	return windows, err
-}
-
-// skipPermanentError counts err and returns nil if a retry cannot succeed. Otherwise it returns err.
-func (s *Service) skipPermanentError(err error) error {
-	if !isPermanent(err) {
-		return err
+	if err != nil || len(call.unread) == 0 {
+		return windows, err
 	}
-	s.skippedCount.Inc()
-	return nil
+	periodsByGroup, unread := map[int][]UnreadPeriod{}, &UnreadError{map[model.TraceID][]UnreadPeriod{}}
+	for target, period := range call.unread {
+		periodsByGroup[target.Group] = append(periodsByGroup[target.Group], period)
+	}
+	for _, id := range ids {
+		if periods := periodsByGroup[int(id.GetPartition(current.Settings.PartitionCount))/groupSize]; periods != nil {
+			unread.Periods[id] = periods
+		}
+	}
+	return windows, unread
 }

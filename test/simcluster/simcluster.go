@@ -36,6 +36,8 @@ type Cluster struct {
 	Hosts []host.Host
 	// DiskBudget applies from the next StartNodes on.
 	DiskBudget int64
+	// ArchiveRetention applies from the next StartNodes on, if Hosts have an archive.
+	ArchiveRetention time.Duration
 	// Zones maps the name of a node to its zone, and applies from the node's next start on.
 	Zones map[string]string
 	// StopNodes shuts the running nodes down and waits for them.
@@ -128,7 +130,8 @@ func (c *Cluster) startNode(index int) {
 		Settings:     c.settings,
 		Zone:         c.Zones[name],
 		MemoryBudget: 1 << 30, DiskBudget: c.DiskBudget, Metrics: prometheus.NewRegistry(),
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+		ArchiveRetention: c.ArchiveRetention,
+		Logger:           slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup

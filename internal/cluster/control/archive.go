@@ -1,6 +1,9 @@
 package control
 
 import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"time"
@@ -51,12 +54,38 @@ func (c *Controller) updateArchive(current *state.State, now time.Duration) {
 	if archive.IsEnabled() {
 		c.advanceArchive(current, archive, now)
 	}
-	archive.Missed = archive.ListMissed(model.TimeRange{From: archive.From, To: archive.Cursor})
-	if len(archive.Missed) == 0 {
-		archive.Missed = nil
-	}
+	removeExpiredRanges(archive)
 	if !reflect.DeepEqual(current.Archive, archive) {
 		current.Archive = archive
+	}
+}
+
+func removeExpiredRanges(archive *state.Archive) {
+	selectRetained := func(ranges []model.TimeRange) (retained []model.TimeRange) {
+		for _, periods := range ranges {
+			if periods.To > archive.From {
+				retained = append(retained, periods)
+			}
+		}
+		return retained
+	}
+	archive.Missed, archive.Incomplete = selectRetained(archive.Missed), selectRetained(archive.Incomplete)
+	writerPeriods := archive.WriterPeriods
+	archive.WriterPeriods = nil
+	for id, ranges := range writerPeriods {
+		for _, periods := range selectRetained(ranges) {
+			addWriterPeriods(archive, id, periods)
+		}
+	}
+}
+
+// addWriterPeriods replaces archive.WriterPeriods, which earlier versions of the state share.
+func addWriterPeriods(archive *state.Archive, id uint64, periods model.TimeRange) {
+	if id != 0 {
+		added := map[uint64][]model.TimeRange{}
+		maps.Copy(added, archive.WriterPeriods)
+		added[id] = model.AddRange(added[id], periods)
+		archive.WriterPeriods = added
 	}
 }
 
@@ -98,13 +127,21 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 		if status.URL == archive.URL {
 			archive.Nodes, retention = append(archive.Nodes, node), max(retention, status.Retention)
 			archive.DeletedBefore = max(archive.DeletedBefore, min(status.DeletedBefore, archive.From))
+			// The ID is not derived from the incarnation, because two restores can have the same name.
+			if status.IncarnationID != archive.IncarnationID && current.AllowsFormat(model.FormatVersion7) {
+				archive.IncarnationID, archive.PreviousWriterID = status.IncarnationID, archive.WriterID
+				archive.WriterID = rand.Uint64() | 1
+			}
 		}
 	}
 	// Any member that has not reported a retention for this archive may have the longest one.
 	if retention > archive.Retention || retention > 0 && len(archive.Nodes) == len(current.Members) {
 		archive.Retention = retention
 	}
-	slices.Sort(archive.Nodes)
+	getRank := func(node model.NodeID) int { return min(len(statuses[node].AccessFailure), 1) }
+	slices.SortFunc(archive.Nodes, func(a, b model.NodeID) int {
+		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b))
+	})
 	return &archive
 }
 
@@ -133,18 +170,29 @@ func getArchiveStart(current *state.State) model.Time {
 func (c *Controller) advanceArchive(current *state.State, archive *state.Archive, now time.Duration) {
 	period := current.GetArchivePeriod(archive.Cursor)
 	deadline := c.getDelayedLookbackStart(current, now, maxArchiveDelay*period.To.Sub(period.From))
-	var uploaded []model.TimeRange
+	var statuses []*state.ArchiveStatus
 	for id, node := range c.nodes {
 		if current.IsLive(id) && node.status.DiskUsagePercent > diskLowWatermarkPercent {
 			deadline = current.GetLookbackStart()
 		}
-		if status := node.status.Archive; status != nil && status.URL == archive.URL {
-			uploaded = append(uploaded, status.Uploaded...)
+		if status := node.status.Archive; status != nil && status.URL == archive.URL && status.WriterID == archive.WriterID {
+			statuses = append(statuses, status)
 		}
 	}
 	for ; ; period = current.GetArchivePeriod(archive.Cursor) {
+		index := slices.IndexFunc(statuses, func(status *state.ArchiveStatus) bool {
+			return slices.ContainsFunc(status.Uploaded, period.Overlaps)
+		})
 		switch {
-		case slices.ContainsFunc(uploaded, period.Overlaps):
+		case index >= 0:
+			writerID := archive.WriterID
+			if slices.ContainsFunc(statuses[index].Inherited, period.Overlaps) {
+				writerID = archive.PreviousWriterID
+			}
+			addWriterPeriods(archive, writerID, period)
+			if slices.ContainsFunc(current.Losses, period.Overlaps) {
+				archive.Incomplete = model.AddRange(archive.Incomplete, period)
+			}
 			archive.Cursor = period.To
 		case max(period.From, current.Settings.Origin) < deadline:
 			skipPeriods(archive, period.To)

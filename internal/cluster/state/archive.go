@@ -15,7 +15,8 @@ const maxArchivePeriod = time.Minute
 type Archive struct {
 	URL       string
 	Retention time.Duration
-	// Nodes lists the live members that have URL, in ascending order. The first one coordinates the uploads.
+	// Nodes lists the live members that have URL, in ascending order, except that those with an
+	// ArchiveStatus.AccessFailure come last. The first one coordinates the uploads.
 	Nodes []model.NodeID
 	// IsDisabled is true while no node has a URL. Cursor then retains nothing.
 	IsDisabled bool `cbor:",omitempty"`
@@ -23,6 +24,13 @@ type Archive struct {
 	// checkpoint segments from Cursor on.
 	From, Cursor model.Time
 	Missed       []model.TimeRange `cbor:",omitempty"`
+	// Incomplete has the uploaded periods that may lack spans, because they overlapped State.Losses by then.
+	Incomplete []model.TimeRange `cbor:",omitempty"`
+	// WriterID is in the names of the objects from Cursor on. It is zero until model.FormatVersion7 and a restore, and then
+	// random for each IncarnationID. PreviousWriterID is that of the restored backup.
+	IncarnationID, WriterID, PreviousWriterID uint64 `cbor:",omitempty"`
+	// WriterPeriods has the periods before Cursor whose objects have a writer ID other than zero.
+	WriterPeriods map[uint64][]model.TimeRange `cbor:",omitempty"`
 	// DeletedBefore is the time before which no period is known to have an object. It trails From.
 	DeletedBefore model.Time `cbor:",omitempty"`
 	// FormerURLs lists the archives that the cluster has replaced. It neither reads nor deletes their objects.
@@ -35,12 +43,52 @@ type ArchiveStatus struct {
 	Retention time.Duration
 	// Uploaded lists the complete periods from Archive.Cursor on that the node knows of as a coordinator.
 	Uploaded []model.TimeRange `cbor:",omitempty"`
+	// WriterID is the Archive.WriterID of Uploaded. Inherited has those of its periods in which the cluster has no logs,
+	// and Archive.PreviousWriterID has objects.
+	WriterID  uint64            `cbor:",omitempty"`
+	Inherited []model.TimeRange `cbor:",omitempty"`
+	// IncarnationID is zero for the first incarnation.
+	IncarnationID uint64 `cbor:",omitempty"`
 	// Failure is the error of the coordinator's last pass, or empty.
 	Failure string `cbor:",omitempty"`
+	// BypassedFailure is the error of a node whose upload another has taken over, in the coordinator's last period.
+	BypassedFailure string `cbor:",omitempty"`
+	// AccessFailure is empty unless the node can read none of the uploaded objects that it has tried.
+	AccessFailure string `cbor:",omitempty"`
+	// Unreadable has the objects that the node has failed to read and tries again, and Damaged those with wrong content.
+	Unreadable, Damaged UnreadableObjects `cbor:",omitzero"`
 	// DeletedBefore is Archive.DeletedBefore as the node knows it from its own deletions, and DeletionFailure the error of
 	// its last attempt as a coordinator.
 	DeletedBefore   model.Time `cbor:",omitempty"`
 	DeletionFailure string     `cbor:",omitempty"`
+}
+
+// UnreadableObjects has the periods of some objects, and the error of one.
+type UnreadableObjects struct {
+	Periods []model.TimeRange
+	Failure string
+}
+
+// GetWriterID returns the writer ID in the names of the objects of period.
+func (a *Archive) GetWriterID(period model.TimeRange) uint64 {
+	if period.From >= a.Cursor {
+		return a.WriterID
+	}
+	for id, periods := range a.WriterPeriods {
+		if slices.ContainsFunc(periods, period.Overlaps) {
+			return id
+		}
+	}
+	return 0
+}
+
+// ListGaps returns the union of a.Missed and a.Incomplete.
+func (a *Archive) ListGaps() []model.TimeRange {
+	gaps := a.Missed
+	for _, periods := range a.Incomplete {
+		gaps = model.AddRange(gaps, periods)
+	}
+	return gaps
 }
 
 // IsEnabled reports whether a, which may be nil, receives uploads.

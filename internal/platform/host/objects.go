@@ -2,8 +2,13 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"io/fs"
 )
+
+// ErrMissingDirectory is the fs.ErrNotExist of an ObjectStore on a file system, if the whole DIRECTORY is absent.
+var ErrMissingDirectory = fmt.Errorf("no such directory: %w", fs.ErrNotExist)
 
 // ObjectStore holds immutable objects that all nodes share. A name has the form DIRECTORY/BASE. Every method returns
 // soon after ctx has ended, even if the store hangs.

@@ -111,8 +111,12 @@ func (s *directoryStore) writeFile(path string, write func(io.Writer) error) err
 func (s *directoryStore) ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error) {
 	data := make([]byte, size)
 	err := s.runOperation(ctx, func() error {
-		file, err := s.disk.Open(s.disk.PathJoin(s.root, name))
+		path := s.disk.PathJoin(s.root, name)
+		file, err := s.disk.Open(path)
 		if errors.Is(err, fs.ErrNotExist) {
+			if _, err := s.disk.Stat(s.disk.PathDir(path)); errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("read %s: %w", name, host.ErrMissingDirectory)
+			}
 			return fmt.Errorf("read %s: %w", name, errMissing)
 		} else if err != nil {
 			return err
@@ -133,7 +137,7 @@ func (s *directoryStore) DeleteBefore(ctx context.Context, directory, base strin
 	return s.runOperation(ctx, func() error {
 		names, err := s.disk.List(s.disk.PathJoin(s.root, directory))
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+			return fmt.Errorf("list %s: %w", s.disk.PathJoin(s.root, directory), host.ErrMissingDirectory)
 		}
 		for _, name := range names {
 			if name >= base || ctx.Err() != nil {

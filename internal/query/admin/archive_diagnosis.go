@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -21,25 +22,51 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 		URL: archive.URL, RetentionSeconds: archive.Retention.Seconds(), From: start.UTC(),
 		To: max(archive.Cursor, start).UTC(), Missed: []api.MissedPeriod{},
 	}
-	for _, missed := range archive.Missed {
-		period := api.MissedPeriod{From: missed.From.UTC(), To: missed.To.UTC()}
-		status.Archive.Missed = append(status.Archive.Missed, period)
-		status.Notices = append(status.Notices, api.Problem{
-			Description: fmt.Sprintf("The archive has missed the spans that arrived from %s to %s.",
-				api.FormatTime(period.From), api.FormatTime(period.To)),
-			Remedy: "None. Only the stored traces of that period can be read.",
-		})
+	for _, gap := range archive.ListGaps() {
+		status.Archive.Missed = append(status.Archive.Missed, api.MissedPeriod{From: gap.From.UTC(), To: gap.To.UTC()})
 	}
-	var unconfigured []model.NodeID
+	addNotice := func(format string, periods []model.TimeRange, remedy string) {
+		if len(periods) > 0 {
+			description := fmt.Sprintf(format, formatPeriods(periods))
+			status.Notices = append(status.Notices, api.Problem{Description: description, Remedy: remedy})
+		}
+	}
+	for missed := range slices.Chunk(archive.Missed, 1) {
+		addNotice("The archive has missed the spans that arrived %s.", missed,
+			"None. Only the stored traces of that period can be read.")
+	}
+	addNotice("The archive has missed the spans that arrived %s and whose every copy was lost.", archive.Incomplete,
+		"None. The other spans of that time can be read.")
+	var unconfigured, withoutAccess []model.NodeID
+	var accessFailure string
+	var unreadable, damaged state.UnreadableObjects
 	for _, node := range cluster.Nodes {
 		switch id, reported := node.Member.Process.Node, node.Status.Archive; {
 		case node.Member.IsDown || node.Status.MemoryBudget == 0:
 		case reported == nil || reported.URL != archive.URL:
 			unconfigured = append(unconfigured, id)
-		case slices.Index(archive.Nodes, id) == 0:
-			diagnoseCoordinator(status, reported, cluster.Time.Sub(archive.Cursor))
+		default:
+			if slices.Index(archive.Nodes, id) == 0 {
+				diagnoseCoordinator(status, reported, cluster.Time.Sub(archive.Cursor))
+			}
+			if reported.AccessFailure != "" {
+				withoutAccess, accessFailure = append(withoutAccess, id), reported.AccessFailure
+			}
+			addUnreadableObjects(&unreadable, reported.Unreadable, id)
+			addUnreadableObjects(&damaged, reported.Damaged, id)
 		}
 	}
+	if len(withoutAccess) > 0 {
+		addProblem(status, "Check their mount, credentials and clock. Their links to archived traces wait.",
+			"Nodes %q cannot read the archive: %s", withoutAccess, accessFailure)
+	}
+	if len(unreadable.Periods) > 0 {
+		addProblem(status, "Repair or restore the objects. Reads and links that need them fail or wait until then.",
+			"The archive has unreadable objects with the spans that arrived %s: %s", formatPeriods(unreadable.Periods),
+			unreadable.Failure)
+	}
+	addNotice("The archive has damaged objects with the spans that arrived %s.", damaged.Periods,
+		"None. Reads that need them fail, and links to their traces stay unresolved. One error is "+damaged.Failure)
 	if len(unconfigured) > 0 {
 		addProblem(status, "Restart them with that URL.",
 			"Nodes %q lack --archive-url %s, so they neither upload nor read archived spans.", unconfigured, archive.URL)
@@ -50,10 +77,28 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 	}
 }
 
+func formatPeriods(periods []model.TimeRange) string {
+	var parts []string
+	for _, period := range periods {
+		parts = append(parts, fmt.Sprintf("from %s to %s", api.FormatTime(period.From.UTC()), api.FormatTime(period.To.UTC())))
+	}
+	return strings.Join(parts, " and ")
+}
+
+func addUnreadableObjects(union *state.UnreadableObjects, added state.UnreadableObjects, node model.NodeID) {
+	for _, period := range added.Periods {
+		union.Periods, union.Failure = model.AddRange(union.Periods, period), fmt.Sprintf("%s: %s", node, added.Failure)
+	}
+}
+
 func diagnoseCoordinator(status *api.Status, reported *state.ArchiveStatus, lag time.Duration) {
 	if reported.Failure != "" {
 		addProblem(status, "Repair the archive before the nodes give up the periods that wait for it.",
 			"The archive is %s behind: %s", lag.Round(time.Second), reported.Failure)
+	}
+	if reported.BypassedFailure != "" && reported.Failure == "" {
+		addProblem(status, "Repair that node's access to the archive. Other nodes upload for it meanwhile.",
+			"A node cannot write to the archive: %s", reported.BypassedFailure)
 	}
 	if reported.DeletionFailure != "" {
 		addProblem(status, "Repair the archive, which meanwhile keeps spans beyond its retention.",

@@ -90,7 +90,7 @@ func DescribeArchive(current *state.State) string {
 	}
 	description := fmt.Sprintf("; the archive starts at %s", max(current.Archive.From, current.Settings.Origin))
 	var periods []string
-	for _, missed := range current.Archive.Missed {
+	for _, missed := range current.Archive.ListGaps() {
 		periods = append(periods, fmt.Sprintf("from %s to %s", missed.From, missed.To))
 	}
 	if len(periods) > 0 {

@@ -35,8 +35,9 @@ const (
 	pollsPerPeriod = 4
 )
 
-// Archive reads archived traces. archive.Service implements it.
+// Archive reads archived traces. archive.Service implements it, and describes the results with an archive.UnreadError.
 type Archive interface {
+	GetUnreadableVersion() uint64
 	FindWindows(
 		ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 	) (map[model.TraceID][]assembly.Window, error)
@@ -87,10 +88,10 @@ func New(config Config) *Service {
 
 // RunShard runs passes for shard, which this node leads, until ctx ends or the shard fails.
 func (s *Service) RunShard(ctx context.Context, shard *registry.Shard, editGroups GroupEditor) error {
-	for {
+	for progress := new(sweep); ; {
 		current := s.View.GetState()
 		period := current.GetArchivePeriod(0)
-		p := &pass{Service: s, shard: shard, current: current, periodLength: period.To.Sub(period.From)}
+		p := &pass{Service: s, shard: shard, current: current, periodLength: period.To.Sub(period.From), sweep: progress}
 		if err := shard.Read(p.takeWork); err != nil {
 			return err
 		}
@@ -116,6 +117,7 @@ type pass struct {
 	shardID      model.Shard
 	current      *state.State
 	periodLength time.Duration
+	sweep        *sweep
 	// readTo is the time before which the archive has the arrivals, and the link worker has followed the windows.
 	readTo       model.Time
 	finishedWork [][]byte
@@ -142,10 +144,16 @@ type link struct {
 	target model.TraceID
 	// sourceStarts has the window starts of the members for which the search continues. findTargets sorts it.
 	sourceStarts []model.Time
+	// allSourceStarts is sourceStarts at the start of the search.
+	allSourceStarts []model.Time
 	// isDirect is true if one of the members is the representative.
 	isDirect bool
 	// windows has those that the link means, the latest first.
 	windows []*assembly.Window
+	// unreadTo is zero unless the link needs an object that cannot be read. See registry.DeferredLink.
+	unreadTo model.Time
+	// isUncertain is true if such an object has failed only briefly, and may have a later window than windows.
+	isUncertain bool
 }
 
 func (p *pass) run(ctx context.Context, editGroups GroupEditor) error {

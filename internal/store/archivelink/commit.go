@@ -46,6 +46,7 @@ func (p *pass) planCommit(ctx context.Context, writer *registry.Writer) (_ *regi
 		return nil, 0, err
 	}
 	writer.PutArchiveWork(p.readTo-1, p.unfinished)
+	p.putDeferredLinks(writer)
 	for _, a := range plan.admissions {
 		if err := plan.addGrowth(ctx, a); err != nil {
 			return nil, 0, err

@@ -3,9 +3,11 @@ package archivelink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
 )
@@ -17,13 +19,13 @@ const (
 )
 
 // findTargets sets the windows of each link: its target's latest that opened at or before the source, and the next one
-// if that opened within a lookback of the source.
+// if that opened within a lookback of the source. An object that stays unreadable only defers the search of its period.
 func (p *pass) findTargets(ctx context.Context) error {
 	var pending []*link
 	for _, g := range p.groups {
 		for _, l := range g.links {
 			slices.Sort(l.sourceStarts)
-			pending = append(pending, l)
+			pending, l.allSourceStarts = append(pending, l), l.sourceStarts
 		}
 	}
 	lookback := p.current.Settings.Lookback
@@ -42,10 +44,20 @@ func (p *pass) findTargets(ctx context.Context) error {
 			}
 		}
 		windows, err := p.findWindows(ctx, ids, model.TimeRange{From: from, To: end})
-		if err != nil {
+		unread, isPartial := errors.AsType[*archive.UnreadError](err)
+		if err != nil && !isPartial {
 			return err
 		}
-		pending = slices.DeleteFunc(pending, func(l *link) bool { return l.addWindows(windows[l.target], lookback) })
+		pending = slices.DeleteFunc(pending, func(l *link) bool {
+			isFinal := l.addWindows(windows[l.target], lookback)
+			if isPartial {
+				l.addUnreadPeriods(unread.Periods[l.target], lookback)
+			}
+			if l.isUncertain {
+				l.windows = nil
+			}
+			return isFinal || l.isUncertain
+		})
 		end = from
 	}
 	return nil

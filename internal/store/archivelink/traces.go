@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/otlp/stored"
@@ -43,7 +44,9 @@ func (p *pass) storeTargets(ctx context.Context) error {
 	storer := &storer{pass: p, writer: p.shard.NewArchiveWriter(max(p.View.GetTime(), p.readTo))}
 	for positionCount := maxFetchPositions; len(targets) > 0; {
 		storedCount, err := storer.storeBatch(ctx, targets, positionCount)
-		switch {
+		switch unread, isPartial := errors.AsType[*archive.UnreadError](err); {
+		case isPartial:
+			targets = p.dropUnreadTargets(targets, unread)
 		case errors.Is(err, stream.ErrTooLarge) && positionCount > 1:
 			positionCount /= 2
 		case err != nil:

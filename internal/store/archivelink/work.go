@@ -29,6 +29,10 @@ func (p *pass) takeWork(snapshot *registry.Snapshot) {
 	for _, work := range snapshot.ListArchiveWork(p.readTo, maxPassRecords) {
 		p.finishedWork, records = append(p.finishedWork, work.Key), append(records, work.Records...)
 	}
+	if len(p.finishedWork) == 0 && p.readTo > 0 {
+		p.takeDeferredLinks(snapshot)
+		return
+	}
 	slices.SortFunc(records, registry.RecordKey.Compare)
 	records, p.lookupCounts = slices.Compact(records), map[model.Time]int{}
 	headers := map[registry.RecordKey]*registry.Header{}

@@ -21,6 +21,8 @@ import (
 // archive implements archivelink.Archive over the traces of a pipeline.
 type archive struct{ *pipeline }
 
+func (a *archive) GetUnreadableVersion() uint64 { return 0 }
+
 func (a *archive) FindWindows(
 	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 ) (map[model.TraceID][]assembly.Window, error) {

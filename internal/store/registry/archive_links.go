@@ -72,6 +72,58 @@ func (s *Snapshot) ListArchiveWork(before model.Time, recordLimit int) (rows []A
 	return rows
 }
 
+// DeferredLink is a link whose search needs an object of the archive that cannot be read.
+type DeferredLink struct {
+	Record   RecordKey
+	Target   model.TraceID
+	IsDirect bool
+	// SourceStarts has the window starts of the members with the link.
+	SourceStarts []model.Time
+	// UnreadTo is the end of the latest period with such an object.
+	UnreadTo model.Time
+}
+
+// getDeferredLinksKey returns a key beyond those that ListArchiveWork and the expiry reach.
+func getDeferredLinksKey(writtenAt model.Time) key {
+	return newKey(archiveWorkTable).addTime(math.MaxInt64).addTime(writtenAt)
+}
+
+// PutDeferredLinks follows PutArchiveWork, which makes it a part of the writer's last command.
+func (w *Writer) PutDeferredLinks(now model.Time, links []DeferredLink) {
+	for chunk := range slices.Chunk(links, maxRowMembers) {
+		var row key
+		for _, link := range chunk {
+			flaggedCount := uint64(len(link.SourceStarts)) << 1
+			if link.IsDirect {
+				flaggedCount |= 1
+			}
+			row = appendVarints(row.addRecord(link.Record).addID(link.Target).addTime(link.UnreadTo), flaggedCount)
+			for _, start := range link.SourceStarts {
+				row = row.addTime(start)
+			}
+		}
+		w.rows.addRow(getDeferredLinksKey(now).addInteger(rand.Uint64()), row)
+	}
+}
+
+// ListDeferredLinks returns the first rows whose times are less than before, until they have linkLimit links. keys is
+// for LinkUpdate.FinishedArchiveWork.
+func (s *Snapshot) ListDeferredLinks(before model.Time, linkLimit int) (keys [][]byte, links []DeferredLink) {
+	s.scanRows(getDeferredLinksKey(0), getDeferredLinksKey(before), func(rowKey, value *decoder) bool {
+		keys = append(keys, append(newKey(archiveWorkTable), rowKey.data...))
+		for value.hasMore() {
+			link := DeferredLink{Record: value.readRecord(), Target: value.readID(), UnreadTo: value.readTime()}
+			flaggedCount := value.readVarint()
+			for link.IsDirect = flaggedCount&1 != 0; flaggedCount > 1 && value.hasMore(); flaggedCount -= 2 {
+				link.SourceStarts = append(link.SourceStarts, value.readTime())
+			}
+			links = append(links, link)
+		}
+		return len(links) < linkLimit
+	})
+	return keys, links
+}
+
 // ArchiveProgress describes the search of the archive for the links of one group.
 type ArchiveProgress struct {
 	// MemberCount is the number of the first members whose links were searched for.
