@@ -1,7 +1,9 @@
 package test
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +37,9 @@ type archiveFault struct {
 	isUnmounted                     [3]bool
 	rejectsWrites, rejectsDeletions bool
 	latency                         time.Duration
+	// isCutOff makes a node's operations hang. byteTime is the time that a node needs for each byte of an object with logs.
+	isCutOff [3]bool
+	byteTime [3]time.Duration
 	// The reads of the objects whose names contain unreadable fail, or hang if isHung is true.
 	unreadable []string
 	isHung     bool
@@ -50,6 +55,9 @@ type faultyArchive struct {
 
 func (a faultyArchive) selectStore(ctx context.Context) host.ObjectStore {
 	_ = host.Sleep(ctx, a.fault.Load().latency) // The operation then fails with the error of ctx.
+	for a.fault.Load().isCutOff[a.nodeIndex] && host.Sleep(ctx, time.Second) == nil {
+		continue
+	}
 	if a.fault.Load().isUnmounted[a.nodeIndex] {
 		return a.mountPoint
 	}
@@ -60,11 +68,37 @@ func (a faultyArchive) PutObject(ctx context.Context, name string, size int64, w
 	if a.fault.Load().rejectsWrites {
 		return errInjected
 	}
-	return a.selectStore(ctx).PutObject(ctx, name, size, write)
+	store := a.selectStore(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return store.PutObject(ctx, name, size, func(output io.Writer) error {
+		if strings.HasSuffix(name, ".logs") {
+			output = slowWriter{ctx, output, a.fault.Load().byteTime[a.nodeIndex]}
+		}
+		return write(output)
+	})
+}
+
+type slowWriter struct {
+	ctx      context.Context
+	output   io.Writer
+	byteTime time.Duration
+}
+
+func (w slowWriter) Write(data []byte) (int, error) {
+	if err := host.Sleep(w.ctx, w.byteTime*time.Duration(len(data))); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
 }
 
 func (a faultyArchive) ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error) {
-	data, err := a.selectStore(ctx).ReadRange(ctx, name, offset, size)
+	store := a.selectStore(ctx)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	data, err := store.ReadRange(ctx, name, offset, size)
 	fault := a.fault.Load()
 	if err == nil && slices.ContainsFunc(fault.unreadable, func(part string) bool { return strings.Contains(name, part) }) {
 		if fault.isHung {
@@ -93,6 +127,9 @@ func (r repeat) getNamePrefix() string {
 	return r.arrival.UTC().Truncate(archivePeriod).Format("20060102T150405.000Z")
 }
 
+// archiveOptions has zero for a default.
+type archiveOptions struct{ retention, lookback time.Duration }
+
 type archiveCluster struct {
 	*simcluster.Cluster
 	t          *testing.T
@@ -102,12 +139,13 @@ type archiveCluster struct {
 	traceCount int
 }
 
-func runWithArchive(t *testing.T, retention time.Duration, run func(*testing.T, *archiveCluster)) {
+func runWithArchive(t *testing.T, options archiveOptions, run func(*testing.T, *archiveCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		settings := model.Settings{Window: time.Second, Bucket: archivePeriod, Lookback: 3 * time.Second, ShardCount: 3}
+		settings := model.Settings{Window: time.Second, Bucket: archivePeriod, ShardCount: 3}
+		settings.Lookback = cmp.Or(options.lookback, 3*time.Second)
 		c := &archiveCluster{Cluster: simcluster.New(t, settings), t: t, disk: vfs.NewMem()}
-		c.ArchiveRetention = retention
+		c.ArchiveRetention = options.retention
 		c.setFault(archiveFault{})
 		for index := range c.Hosts {
 			c.stores = append(c.stores, faultyArchive{
@@ -194,7 +232,7 @@ func (c *archiveCluster) waitForRelease(r repeat) {
 }
 
 func TestExpiredObjectsAreDeletedWhileUploadsFail(t *testing.T) {
-	runWithArchive(t, 20*time.Second, func(t *testing.T, c *archiveCluster) {
+	runWithArchive(t, archiveOptions{retention: 20 * time.Second}, func(t *testing.T, c *archiveCluster) {
 		early := c.sendRepeat()
 		c.waitUntil("the upload", 10, func() bool { return c.hasObjects(early) })
 		c.setFault(archiveFault{rejectsWrites: true, rejectsDeletions: true})
@@ -208,7 +246,7 @@ func TestExpiredObjectsAreDeletedWhileUploadsFail(t *testing.T) {
 func TestLinksAndUploadsSurviveAMissingMount(t *testing.T) {
 	for name, isUnmounted := range map[string][3]bool{"coordinator": {true}, "other": {2: true}, "all": {true, true, true}} {
 		t.Run(name, func(t *testing.T) {
-			runWithArchive(t, 0, func(t *testing.T, c *archiveCluster) {
+			runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
 				target := c.sendRepeat()
 				c.waitForRelease(target)
 				c.setFault(archiveFault{isUnmounted: isUnmounted})
@@ -236,7 +274,7 @@ func TestLinksAndUploadsSurviveAMissingMount(t *testing.T) {
 func TestUnreadableObjectDelaysOnlyItsOwnLinks(t *testing.T) {
 	for _, suffix := range []string{".index", ".logs", ".hung"} {
 		t.Run(suffix, func(t *testing.T) {
-			runWithArchive(t, 0, func(t *testing.T, c *archiveCluster) {
+			runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
 				older, affected, newer := c.sendRepeat(), c.sendRepeat(), c.sendRepeat()
 				c.waitForRelease(newer)
 				fault, periodCount := archiveFault{isHung: suffix == ".hung"}, 15
@@ -263,7 +301,7 @@ func TestUnreadableObjectDelaysOnlyItsOwnLinks(t *testing.T) {
 func TestAfterRandomFaultsEachTraceIsArchivedAndLinkedOrMissed(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			runWithArchive(t, 0, func(t *testing.T, c *archiveCluster) {
+			runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
 				random, repeats := rand.New(rand.NewPCG(seed, 0)), []repeat{c.sendRepeat()}
 				c.waitForRelease(repeats[0])
 				var targets []repeat
@@ -295,6 +333,63 @@ func TestAfterRandomFaultsEachTraceIsArchivedAndLinkedOrMissed(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutARouteToTheArchiveCostsNoPeriod(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint("node", index), func(t *testing.T) {
+			runWithArchive(t, archiveOptions{lookback: 15 * time.Second}, func(t *testing.T, c *archiveCluster) {
+				c.waitForRelease(c.sendRepeat())
+				var fault archiveFault
+				fault.isCutOff[index] = true
+				c.setFault(fault)
+				for range 15 {
+					c.sendRepeat()
+				}
+				c.waitForRelease(c.sendRepeat())
+				require.Empty(t, c.getStatus().Archive.Missed)
+				require.Contains(t, c.describeProblems(), fmt.Sprintf(`["%s"] cannot read the archive`, c.Machines[index]))
+			})
+		})
+	}
+}
+
+func TestUploadThatMakesProgressHasNoDeadline(t *testing.T) {
+	const slow, verySlow = 10 * time.Microsecond, 35 * time.Microsecond
+	for name, byteTime := range map[string][3]time.Duration{"all": {slow, slow, slow}, "writer": {verySlow}} {
+		t.Run(name, func(t *testing.T) {
+			runWithArchive(t, archiveOptions{lookback: 40 * time.Second}, func(t *testing.T, c *archiveCluster) {
+				c.setFault(archiveFault{byteTime: byteTime})
+				payload := make([]byte, 1<<20)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+				first := c.sendRepeat()
+				for range 2 {
+					attributes := map[string]any{"key": hex.EncodeToString(payload[:512<<10])}
+					c.SendSpans(harness.Span{Trace: c.newTraceID(), Attributes: attributes})
+					payload = payload[512<<10:]
+				}
+				c.waitForRelease(first)
+				require.Empty(t, c.getStatus().Archive.Missed)
+			})
+		})
+	}
+}
+
+func TestStopOfTheClusterAddsNoObjectsAndMissesNothing(t *testing.T) {
+	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
+		before := c.sendRepeat()
+		c.StopNodes()
+		time.Sleep(5 * time.Minute)
+		during := repeat{arrival: time.Now().Add(-time.Minute)}
+		c.setFault(archiveFault{latency: 100 * time.Millisecond})
+		c.StartNodes()
+		c.WaitUntilReady()
+		after := c.sendRepeat()
+		c.waitForRelease(after)
+		require.Empty(t, c.getStatus().Archive.Missed)
+		require.False(t, c.hasObjects(during))
+		require.NoError(t, errors.Join(c.readTrace(before), c.readTrace(after)))
+	})
+}
+
 // takeBackup stops the nodes.
 func (c *archiveCluster) takeBackup() (backup []simhost.Snapshot) {
 	c.StopNodes()
@@ -318,7 +413,7 @@ func (c *archiveCluster) restoreBackup(backup []simhost.Snapshot, incarnation st
 }
 
 func TestRestoredClusterTakesNoOtherUploadsForItsOwn(t *testing.T) {
-	runWithArchive(t, 2*time.Minute, func(t *testing.T, c *archiveCluster) {
+	runWithArchive(t, archiveOptions{retention: 2 * time.Minute}, func(t *testing.T, c *archiveCluster) {
 		first := c.sendRepeat()
 		older := c.takeBackup()
 		c.StartNodes()
@@ -345,7 +440,7 @@ func TestRestoredClusterTakesNoOtherUploadsForItsOwn(t *testing.T) {
 }
 
 func TestSpansWhoseCopiesAreLostBeforeTheUploadAreNamedAsMissed(t *testing.T) {
-	runWithArchive(t, 0, func(t *testing.T, c *archiveCluster) {
+	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
 		c.setFault(archiveFault{rejectsWrites: true})
 		lost := c.sendRepeat()
 		time.Sleep(2 * archivePeriod)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"flowdedup/internal/cluster/state"
@@ -22,18 +23,18 @@ const (
 
 // listProbePeriods returns the newest uploaded periods and the oldest one.
 func listProbePeriods(current *state.State) (periods []model.TimeRange) {
-	archive := current.Archive
+	archive, absent := current.Archive, current.Archive.ListAbsent()
 	for end := archive.Cursor; end > archive.From && len(periods) < recentProbeCount; {
 		period := current.GetArchivePeriod(end - 1)
-		if missed := archive.ListMissed(period); len(missed) > 0 {
-			end = missed[0].From
+		if index := slices.IndexFunc(absent, period.Overlaps); index >= 0 {
+			end = absent[index].From
 		} else {
 			periods, end = append(periods, period), period.From
 		}
 	}
 	oldest := current.GetArchivePeriod(archive.From)
-	if missed := archive.ListMissed(oldest); len(missed) > 0 {
-		oldest = current.GetArchivePeriod(missed[0].To)
+	if index := slices.IndexFunc(absent, oldest.Overlaps); index >= 0 {
+		oldest = current.GetArchivePeriod(absent[index].To)
 	}
 	if len(periods) > 0 && oldest.From < periods[len(periods)-1].From {
 		periods = append(periods, oldest)
@@ -73,7 +74,8 @@ func (s *Service) updateAccess(ctx context.Context, current *state.State) error 
 // period is missed because no node has that directory, it may have been deleted, and uploads create it again.
 func checkMount(current *state.State, readErr error) error {
 	periods := listProbePeriods(current)
-	if errors.Is(readErr, host.ErrMissingDirectory) && len(periods) > 0 && periods[0].To == current.Archive.Cursor {
+	if errors.Is(readErr, host.ErrMissingDirectory) && len(periods) > 0 &&
+		len(current.Archive.ListMissed(model.TimeRange{From: periods[0].From, To: current.Archive.Cursor})) == 0 {
 		return fmt.Errorf("%s lacks the earlier objects, and may not be mounted: %w", current.Archive.URL, readErr)
 	}
 	return nil

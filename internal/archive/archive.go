@@ -9,7 +9,9 @@
 package archive
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -38,6 +40,7 @@ const (
 )
 
 const (
+	passInterval = time.Second
 	// readTimeout ends a read that the store never answers. The search for links has no deadline of its own.
 	readTimeout = time.Minute
 	// A read that its caller abandons after slowReadDuration counts as failed.
@@ -71,7 +74,14 @@ type Service struct {
 	// accessCheckedAt belongs to updateAccess.
 	accessCheckedAt time.Time
 
+	// uploadContext ends with Run.
+	uploadContext context.Context
+	stopUploads   func()
+
 	mutex sync.Mutex
+	// uploads has those that run on this node, and uploaderFaults what the node has seen of others as the coordinator.
+	uploads        map[object]*upload
+	uploaderFaults map[model.NodeID]uploaderFault
 	// Each field of status has one writer, which may read it without mutex. Slices are replaced, and never modified.
 	status state.ArchiveStatus
 }
@@ -87,6 +97,8 @@ func New(config Config) *Service {
 		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that found an object unreadable or damaged."),
 	}
 	s.unreadable.byName = map[string]unreadableObject{}
+	s.uploads, s.uploaderFaults = map[object]*upload{}, map[model.NodeID]uploaderFault{}
+	s.uploadContext, s.stopUploads = context.WithCancel(context.Background())
 	if id := config.Transport.GetClusterID(); id != config.View.GetState().ClusterID {
 		s.status.IncarnationID = id
 	}
@@ -112,6 +124,7 @@ func (s *Service) GetStatus() *state.ArchiveStatus {
 	}
 	s.mutex.Lock()
 	status := s.status
+	status.BypassedFailure = s.describeUploaderFault()
 	s.mutex.Unlock()
 	status.Unreadable, status.Damaged = s.unreadable.describe(false), s.unreadable.describe(true)
 	return &status
@@ -123,4 +136,46 @@ func (s *Service) CheckURL(current *state.State) error {
 		return errors.New("this node is still starting, or lacks the --archive-url of the cluster")
 	}
 	return nil
+}
+
+// Run monitors this node's access to the archive. While the node is the first of state.Archive.Nodes, it also
+// coordinates the uploads and deletes expired objects. None of these waits for another.
+func (s *Service) Run(ctx context.Context) error {
+	hasURL := func(current *state.State) bool { return s.CheckURL(current) == nil }
+	var loops sync.WaitGroup
+	defer s.stopUploads()
+	loops.Go(func() { s.runCoordinator(ctx) })
+	loops.Go(func() { s.runPasses(ctx, s.isCoordinator, s.deleteExpiredObjects, &s.status.DeletionFailure) })
+	loops.Go(func() { s.runPasses(ctx, hasURL, s.updateAccess, &s.status.AccessFailure) })
+	loops.Go(func() { s.runPasses(ctx, hasURL, s.retryUnreadableObjects, new(string)) })
+	loops.Wait()
+	return nil
+}
+
+// runPasses repeats runPass while isDue is true, and keeps its error in failure.
+func (s *Service) runPasses(
+	ctx context.Context, isDue func(*state.State) bool, runPass func(context.Context, *state.State) error, failure *string,
+) {
+	for host.Sleep(ctx, passInterval) == nil {
+		var err error
+		if current := s.config.View.GetState(); isDue(current) {
+			err = runPass(ctx, current)
+		}
+		if ctx.Err() == nil {
+			s.setFailure(failure, err)
+		}
+	}
+}
+
+// setFailure sets failure, a field of s.status, to the text of err, which may be nil.
+func (s *Service) setFailure(failure *string, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil && *failure == "" {
+		s.config.Logger.Warn("cannot use the archive", "error", err)
+	}
+	*failure = ""
+	if err != nil {
+		*failure = fmt.Sprintf("%.500s", err)
+	}
 }

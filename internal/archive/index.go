@@ -54,7 +54,7 @@ func buildFilter(records assembly.Records) bloom.Filter {
 
 // uploadIndex writes an object with the records of the partitions of target.Group.
 // The table comes first and needs all sizes, so the sections wait in a file.
-func (s *Service) uploadIndex(ctx context.Context, current *state.State, target object) error {
+func (s *Service) uploadIndex(ctx context.Context, current *state.State, target object, put objectWriter) error {
 	disk := s.config.Disk
 	if err := host.CreateDirectory(disk, s.config.ScratchDirectory); err != nil {
 		return err
@@ -69,7 +69,7 @@ func (s *Service) uploadIndex(ctx context.Context, current *state.State, target 
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return s.putObject(ctx, target.getName(current), size, table, func(output io.Writer) error {
+	return put(size, table, func(output io.Writer) error {
 		input, err := disk.Open(path)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"context"
 	"io"
 
 	"flowdedup/internal/cluster/state"
@@ -11,7 +10,7 @@ import (
 
 // uploadLogs writes an object with an entry for each epoch. Its section is the log's directory, which the log follows.
 // Each directory is read twice, because those of a period can take tens of megabytes.
-func (s *Service) uploadLogs(ctx context.Context, current *state.State, target object, extents []state.Extent) error {
+func (s *Service) uploadLogs(current *state.State, target object, extents []state.Extent, put objectWriter) error {
 	name := target.getName(current)
 	first, last := getEpochs(current, target.Period)
 	size, remaining := int64(last-first+1)*entrySize, extents
@@ -28,7 +27,7 @@ func (s *Service) uploadLogs(ctx context.Context, current *state.State, target o
 		table = appendEntry(table, name, int(epoch-first), size, directory)
 		size, remaining = size+int64(len(directory))+remaining[0].Size, remaining[1:]
 	}
-	return s.putObject(ctx, name, size, table, func(output io.Writer) error {
+	return put(size, table, func(output io.Writer) error {
 		for _, extent := range extents {
 			if err := s.writeEpoch(output, target.Stream, extent); err != nil {
 				return err

@@ -79,8 +79,8 @@ func (s *Service) readIndex(
 	return records, err
 }
 
-// searchPeriods calls read, concurrently, for each of queries and each period that overlaps timeRange and that the
-// archive has not missed. It joins the results in order of time.
+// searchPeriods calls read, concurrently, for each of queries and each period that overlaps timeRange and that has
+// objects. It joins the results in order of time.
 func searchPeriods(
 	ctx context.Context, current *state.State, timeRange model.TimeRange, queries []*groupQuery,
 	read func(context.Context, model.TimeRange, *groupQuery) (assembly.Records, error),
@@ -89,9 +89,10 @@ func searchPeriods(
 	results := map[model.Time]assembly.Records{}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(concurrentObjectCount)
+	absent := current.Archive.ListAbsent()
 	for start := timeRange.From; start < timeRange.To && ctx.Err() == nil; start = current.GetArchivePeriod(start).To {
 		period := current.GetArchivePeriod(start)
-		if len(current.Archive.ListMissed(period)) > 0 {
+		if slices.ContainsFunc(absent, period.Overlaps) {
 			continue
 		}
 		for _, query := range queries {

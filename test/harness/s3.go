@@ -75,10 +75,21 @@ func StartS3Server(t testing.TB) *S3Server {
 	t.Cleanup(s.Kill)
 	s.Start()
 	WaitUntil(t, func(ctx context.Context) error { return s.Client.MakeBucket(ctx, S3Bucket, minio.MakeBucketOptions{}) })
-	// The volume server starts later than the S3 port. A new server accepts uploads for under a second, and then
-	// blocks them until it is 15 s old.
+	// The volume server starts later than the S3 port. The first upload creates a volume, after which the master reports
+	// that it is warming up, and blocks further uploads, until it is 15 s old.
 	s.waitForUpload()
-	time.Sleep(2 * time.Second)
+	WaitUntil(t, func(ctx context.Context) error {
+		address := fmt.Sprintf("http://127.0.0.1:%d/dir/assign?collection=%s", firstPort+2, S3Bucket)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = errors.Join(fmt.Errorf("the master answers %s", response.Status), response.Body.Close())
+		} else if err == nil {
+			err = response.Body.Close()
+		}
+		return err
+	})
 	s.waitForUpload()
 	return s
 }

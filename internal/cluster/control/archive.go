@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -70,6 +69,7 @@ func removeExpiredRanges(archive *state.Archive) {
 		return retained
 	}
 	archive.Missed, archive.Incomplete = selectRetained(archive.Missed), selectRetained(archive.Incomplete)
+	archive.Empty = selectRetained(archive.Empty)
 	writerPeriods := archive.WriterPeriods
 	archive.WriterPeriods = nil
 	for id, ranges := range writerPeriods {
@@ -138,10 +138,15 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 	if retention > archive.Retention || retention > 0 && len(archive.Nodes) == len(current.Members) {
 		archive.Retention = retention
 	}
-	getRank := func(node model.NodeID) int { return min(len(statuses[node].AccessFailure), 1) }
-	slices.SortFunc(archive.Nodes, func(a, b model.NodeID) int {
-		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b))
-	})
+	slices.Sort(archive.Nodes)
+	lacksAccess := func(node model.NodeID) bool { return statuses[node].AccessFailure != "" }
+	archive.NodesWithoutAccess = nil
+	for _, node := range archive.Nodes {
+		if lacksAccess(node) {
+			archive.NodesWithoutAccess = append(archive.NodesWithoutAccess, node)
+		}
+	}
+	archive.Nodes = append(slices.DeleteFunc(archive.Nodes, lacksAccess), archive.NodesWithoutAccess...)
 	return &archive
 }
 
@@ -185,21 +190,31 @@ func (c *Controller) advanceArchive(current *state.State, archive *state.Archive
 		})
 		switch {
 		case index >= 0:
-			writerID := archive.WriterID
-			if slices.ContainsFunc(statuses[index].Inherited, period.Overlaps) {
-				writerID = archive.PreviousWriterID
-			}
-			addWriterPeriods(archive, writerID, period)
-			if slices.ContainsFunc(current.Losses, period.Overlaps) {
-				archive.Incomplete = model.AddRange(archive.Incomplete, period)
-			}
-			archive.Cursor = period.To
+			addCompletePeriod(current, archive, period, statuses[index])
 		case max(period.From, current.Settings.Origin) < deadline:
 			skipPeriods(archive, period.To)
 		default:
 			return
 		}
 	}
+}
+
+// addCompletePeriod advances archive.Cursor over period, which status reports.
+func addCompletePeriod(
+	current *state.State, archive *state.Archive, period model.TimeRange, status *state.ArchiveStatus,
+) {
+	switch {
+	case slices.ContainsFunc(status.Empty, period.Overlaps):
+		archive.Empty = model.AddRange(archive.Empty, period)
+	case slices.ContainsFunc(status.Inherited, period.Overlaps):
+		addWriterPeriods(archive, archive.PreviousWriterID, period)
+	default:
+		addWriterPeriods(archive, archive.WriterID, period)
+	}
+	if slices.ContainsFunc(current.Losses, period.Overlaps) {
+		archive.Incomplete = model.AddRange(archive.Incomplete, period)
+	}
+	archive.Cursor = period.To
 }
 
 func skipPeriods(archive *state.Archive, end model.Time) {

@@ -15,15 +15,19 @@ const maxArchivePeriod = time.Minute
 type Archive struct {
 	URL       string
 	Retention time.Duration
-	// Nodes lists the live members that have URL, in ascending order, except that those with an
-	// ArchiveStatus.AccessFailure come last. The first one coordinates the uploads.
+	// Nodes lists the live members that have URL, in ascending order, except that NodesWithoutAccess come last. The first
+	// one coordinates the uploads.
 	Nodes []model.NodeID
+	// NodesWithoutAccess lists those with an ArchiveStatus.AccessFailure.
+	NodesWithoutAccess []model.NodeID `cbor:",omitempty"`
 	// IsDisabled is true while no node has a URL. Cursor then retains nothing.
 	IsDisabled bool `cbor:",omitempty"`
 	// Each period from From to Cursor is either complete in the archive or in Missed. The nodes retain the logs and the
 	// checkpoint segments from Cursor on.
 	From, Cursor model.Time
 	Missed       []model.TimeRange `cbor:",omitempty"`
+	// Empty has the complete periods that have no objects, because no stream was open. It needs model.FormatVersion7.
+	Empty []model.TimeRange `cbor:",omitempty"`
 	// Incomplete has the uploaded periods that may lack spans, because they overlapped State.Losses by then.
 	Incomplete []model.TimeRange `cbor:",omitempty"`
 	// WriterID is in the names of the objects from Cursor on. It is zero until model.FormatVersion7 and a restore, and then
@@ -43,15 +47,15 @@ type ArchiveStatus struct {
 	Retention time.Duration
 	// Uploaded lists the complete periods from Archive.Cursor on that the node knows of as a coordinator.
 	Uploaded []model.TimeRange `cbor:",omitempty"`
-	// WriterID is the Archive.WriterID of Uploaded. Inherited has those of its periods in which the cluster has no logs,
-	// and Archive.PreviousWriterID has objects.
-	WriterID  uint64            `cbor:",omitempty"`
-	Inherited []model.TimeRange `cbor:",omitempty"`
+	// WriterID is the Archive.WriterID of Uploaded. Those of its periods in which no stream was open are in Inherited if
+	// Archive.PreviousWriterID has objects, and otherwise in Empty.
+	WriterID         uint64            `cbor:",omitempty"`
+	Inherited, Empty []model.TimeRange `cbor:",omitempty"`
 	// IncarnationID is zero for the first incarnation.
 	IncarnationID uint64 `cbor:",omitempty"`
-	// Failure is the error of the coordinator's last pass, or empty.
+	// Failure is the coordinator's last error, until its pending periods succeed.
 	Failure string `cbor:",omitempty"`
-	// BypassedFailure is the error of a node whose upload another has taken over, in the coordinator's last period.
+	// BypassedFailure is the error of a node that has recently failed to write an object for this coordinator.
 	BypassedFailure string `cbor:",omitempty"`
 	// AccessFailure is empty unless the node can read none of the uploaded objects that it has tried.
 	AccessFailure string `cbor:",omitempty"`
@@ -82,13 +86,17 @@ func (a *Archive) GetWriterID(period model.TimeRange) uint64 {
 	return 0
 }
 
-// ListGaps returns the union of a.Missed and a.Incomplete.
-func (a *Archive) ListGaps() []model.TimeRange {
-	gaps := a.Missed
-	for _, periods := range a.Incomplete {
-		gaps = model.AddRange(gaps, periods)
+// ListGaps returns the periods that may lack spans.
+func (a *Archive) ListGaps() []model.TimeRange { return joinRanges(a.Missed, a.Incomplete) }
+
+// ListAbsent returns the periods whose objects must not be read.
+func (a *Archive) ListAbsent() []model.TimeRange { return joinRanges(a.Missed, a.Empty) }
+
+func joinRanges(ranges, added []model.TimeRange) []model.TimeRange {
+	for _, periods := range added {
+		ranges = model.AddRange(ranges, periods)
 	}
-	return gaps
+	return ranges
 }
 
 // IsEnabled reports whether a, which may be nil, receives uploads.
