@@ -62,8 +62,13 @@ func (s *Service) updateAccess(ctx context.Context, current *state.State) error 
 	if s.status.AccessFailure == "" && time.Since(s.accessCheckedAt) < period.To.Sub(period.From) {
 		return nil
 	}
-	s.accessCheckedAt = time.Now()
+	if s.status.AccessFailure == "" {
+		s.accessCheckedAt = time.Now()
+	}
 	err := s.checkAccess(ctx, current)
+	s.mutex.Lock()
+	s.status.IsAccessFailureLasting = err != nil && isLasting(s.accessCheckedAt, period)
+	s.mutex.Unlock()
 	if err != nil || s.status.AccessFailure != "" {
 		s.unreadable.removeRecoverable(func(string) bool { return true }) // Their errors are those of the whole archive.
 	}

@@ -71,7 +71,7 @@ type Service struct {
 	uploadedBytes, uploadedCount prometheus.Counter
 	skippedCount                 prometheus.Counter
 	unreadable                   unreadableObjects
-	// accessCheckedAt belongs to updateAccess.
+	// accessCheckedAt belongs to updateAccess. While the checks fail, it is the time of the first of them.
 	accessCheckedAt time.Time
 
 	// uploadContext ends with Run.

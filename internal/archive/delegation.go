@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,10 @@ var errRunning = errors.New("the upload is still running")
 
 // uploaderFault is the last upload of a node, unless that has succeeded. err is errRunning or a storeError.
 type uploaderFault struct {
-	err                      error
-	avoidedUntil, namedUntil time.Time
+	err error
+	// firstStartTime is the start of the first of the consecutive uploads with a fault.
+	firstStartTime, avoidedUntil, namedUntil time.Time
+	isLasting                                bool
 }
 
 // recordUpload takes the result of an upload of period that node has run since startTime.
@@ -36,8 +39,11 @@ func (s *Service) recordUpload(node model.NodeID, period model.TimeRange, startT
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, isOfStore := errors.AsType[storeError](err); isOfStore || errors.Is(err, errRunning) {
-		end := time.Now().Add(avoidanceFactor * time.Since(startTime))
-		s.uploaderFaults[node] = uploaderFault{err, end, end.Add(faultPeriodCount * period.To.Sub(period.From))}
+		end, first := time.Now().Add(avoidanceFactor*time.Since(startTime)), s.uploaderFaults[node].firstStartTime
+		first = cmp.Or(first, startTime)
+		s.uploaderFaults[node] = uploaderFault{
+			err, first, end, end.Add(faultPeriodCount * period.To.Sub(period.From)), isLasting(first, period),
+		}
 	} else if err == nil && !errors.Is(s.uploaderFaults[node].err, errRunning) {
 		delete(s.uploaderFaults, node) // A slow node still finishes small objects.
 	}
@@ -48,7 +54,7 @@ func (s *Service) describeUploaderFault() string {
 	for _, node := range slices.Sorted(maps.Keys(s.uploaderFaults)) {
 		if fault := s.uploaderFaults[node]; time.Now().After(fault.namedUntil) {
 			delete(s.uploaderFaults, node)
-		} else if !errors.Is(fault.err, errRunning) {
+		} else if fault.isLasting && !errors.Is(fault.err, errRunning) {
 			return fmt.Sprintf("%s: %.500s", node, fault.err)
 		}
 	}

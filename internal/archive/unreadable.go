@@ -17,11 +17,15 @@ import (
 )
 
 const (
-	// A failure is lasting once it has continued for lastingPeriodCount periods.
 	lastingPeriodCount = 2
 	// maxReportedRangeCount bounds each list of periods in a heartbeat.
 	maxReportedRangeCount = 16
 )
+
+// isLasting reports whether a failure that has continued since startTime is more than a brief one.
+func isLasting(startTime time.Time, period model.TimeRange) bool {
+	return time.Since(startTime) >= lastingPeriodCount*period.To.Sub(period.From)
+}
 
 // UnreadPeriod is a period with an object whose read has failed, and may succeed later.
 type UnreadPeriod struct {
@@ -77,7 +81,7 @@ func (s *Service) recordFailure(name string, period model.TimeRange, err error) 
 	} else if isDamage(err) {
 		u.version++
 	}
-	if !known.IsLasting && now.Sub(known.failedAt) >= lastingPeriodCount*period.To.Sub(period.From) {
+	if !known.IsLasting && isLasting(known.failedAt, period) {
 		known.IsLasting = true
 		u.version++
 	}
@@ -188,9 +192,9 @@ func (p *partialRead) readObject(ctx context.Context, target object, read func()
 		}
 	}
 	p.service.skippedCount.Inc()
-	isLasting := p.service.unreadable.getObject(name).IsLasting
+	known := p.service.unreadable.getObject(name)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.unread[target] = UnreadPeriod{target.Period, isLasting}
+	p.unread[target] = UnreadPeriod{target.Period, known.IsLasting}
 	return nil
 }

@@ -55,10 +55,12 @@ type ArchiveStatus struct {
 	IncarnationID uint64 `cbor:",omitempty"`
 	// Failure is the coordinator's last error, until its pending periods succeed.
 	Failure string `cbor:",omitempty"`
-	// BypassedFailure is the error of a node that has recently failed to write an object for this coordinator.
+	// BypassedFailure is the error of a node that has failed to write objects for this coordinator for two periods.
 	BypassedFailure string `cbor:",omitempty"`
 	// AccessFailure is empty unless the node can read none of the uploaded objects that it has tried.
-	AccessFailure string `cbor:",omitempty"`
+	// IsAccessFailureLasting is true once that has continued for two periods.
+	AccessFailure          string `cbor:",omitempty"`
+	IsAccessFailureLasting bool   `cbor:",omitempty"`
 	// Unreadable has the objects that the node has failed to read and tries again, and Damaged those with wrong content.
 	Unreadable, Damaged UnreadableObjects `cbor:",omitzero"`
 	// DeletedBefore is Archive.DeletedBefore as the node knows it from its own deletions, and DeletionFailure the error of

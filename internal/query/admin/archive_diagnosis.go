@@ -38,7 +38,7 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 	addNotice("The archive has missed the spans that arrived %s and whose every copy was lost.", archive.Incomplete,
 		"None. The other spans of that time can be read.")
 	var unconfigured, withoutAccess []model.NodeID
-	var accessFailure string
+	accessFailure, isLasting := "", false
 	var unreadable, damaged state.UnreadableObjects
 	for _, node := range cluster.Nodes {
 		switch id, reported := node.Member.Process.Node, node.Status.Archive; {
@@ -51,14 +51,21 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 			}
 			if reported.AccessFailure != "" {
 				withoutAccess, accessFailure = append(withoutAccess, id), reported.AccessFailure
+				isLasting = isLasting || reported.IsAccessFailureLasting
+			} else {
+				addUnreadableObjects(&unreadable, reported.Unreadable, id)
 			}
-			addUnreadableObjects(&unreadable, reported.Unreadable, id)
 			addUnreadableObjects(&damaged, reported.Damaged, id)
 		}
 	}
-	if len(withoutAccess) > 0 {
-		addProblem(status, "Check their mount, credentials and clock. Their links to archived traces wait.",
-			"Nodes %q cannot read the archive: %s", withoutAccess, accessFailure)
+	access := api.Problem{
+		Description: fmt.Sprintf("Nodes %q cannot read the archive: %s", withoutAccess, accessFailure),
+		Remedy:      "Check their mount, route, credentials and clock. Their links to archived traces wait.",
+	}
+	if isLasting {
+		status.Problems = append(status.Problems, access)
+	} else if len(withoutAccess) > 0 {
+		status.Notices = append(status.Notices, access)
 	}
 	if len(unreadable.Periods) > 0 {
 		addProblem(status, "Repair or restore the objects. Reads and links that need them fail or wait until then.",
