@@ -37,7 +37,7 @@ type archiveFault struct {
 	isUnmounted                     [3]bool
 	rejectsWrites, rejectsDeletions bool
 	latency                         time.Duration
-	// isCutOff makes a node's operations hang. byteTime is the time that a node needs for each byte of an object with logs.
+	// isCutOff makes a node's operations hang. byteTime is what a node needs to write each byte of its logs.
 	isCutOff [3]bool
 	byteTime [3]time.Duration
 	// The reads of the objects whose names contain unreadable fail, or hang if isHung is true.
@@ -100,7 +100,8 @@ func (a faultyArchive) ReadRange(ctx context.Context, name string, offset int64,
 	}
 	data, err := store.ReadRange(ctx, name, offset, size)
 	fault := a.fault.Load()
-	if err == nil && slices.ContainsFunc(fault.unreadable, func(part string) bool { return strings.Contains(name, part) }) {
+	isInName := func(part string) bool { return strings.Contains(name, part) }
+	if err == nil && slices.ContainsFunc(fault.unreadable, isInName) {
 		if fault.isHung {
 			<-ctx.Done()
 		}
@@ -244,7 +245,7 @@ func TestExpiredObjectsAreDeletedWhileUploadsFail(t *testing.T) {
 }
 
 func TestLinksAndUploadsSurviveAMissingMount(t *testing.T) {
-	for name, isUnmounted := range map[string][3]bool{"coordinator": {true}, "other": {2: true}, "all": {true, true, true}} {
+	for name, isUnmounted := range map[string][3]bool{"first": {true}, "last": {2: true}, "all": {true, true, true}} {
 		t.Run(name, func(t *testing.T) {
 			runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
 				target := c.sendRepeat()

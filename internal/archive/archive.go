@@ -94,7 +94,7 @@ func New(config Config) *Service {
 		status:        state.ArchiveStatus{URL: config.Objects.GetURL(), Retention: config.Retention},
 		uploadedBytes: factory.NewCounter("uploaded_bytes_total", "Size of the objects that this node has written."),
 		uploadedCount: factory.NewCounter("uploaded_objects_total", "Objects that this node has written."),
-		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that found an object unreadable or damaged."),
+		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that could not use an object."),
 	}
 	s.unreadable.byName = map[string]unreadableObject{}
 	s.uploads, s.uploaderFaults = map[object]*upload{}, map[model.NodeID]uploaderFault{}

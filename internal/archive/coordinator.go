@@ -90,7 +90,7 @@ func (c *coordinator) mayStartPeriod() bool {
 		(!c.running[c.latest.From] || time.Since(c.latestStartTime) >= c.latest.To.Sub(c.latest.From))
 }
 
-// selectPeriod returns the next final period of the pass. The oldest is the most urgent, but alternates with the newest,
+// selectPeriod returns the next period of the pass. The oldest is the most urgent, but alternates with the newest,
 // because a store that is too slow for all periods would otherwise get only those that are given up during the upload.
 func (c *coordinator) selectPeriod(current *state.State) (_ model.TimeRange, isPending bool) {
 	if current.Archive == nil {

@@ -48,7 +48,7 @@ func (f *Fetcher) FetchTrace(
 }
 
 // FetchTraces is stream.Service.FetchTraces for distinct windows. The positions in damaged objects are lost. Another
-// object that cannot be read gives an UnreadError.
+// object that cannot be read gives a state.UnreadArchiveError.
 func (s *Service) FetchTraces(
 	ctx context.Context, locations []stream.TraceLocation, maxSize int,
 ) ([]stream.FetchedTrace, error) {
@@ -58,12 +58,12 @@ func (s *Service) FetchTraces(
 	if err != nil || len(call.unread) == 0 {
 		return traces, err
 	}
-	unread := &UnreadError{map[model.TraceID][]UnreadPeriod{}}
+	unread := &state.UnreadArchiveError{Periods: map[model.TraceID][]state.UnreadPeriod{}}
 	for _, location := range locations {
 		for _, position := range location.Positions {
 			target := getLogObject(current, epochlog.Key{Stream: position.Stream, Epoch: position.Epoch})
 			if period, isUnread := call.unread[target]; isUnread {
-				unread.Periods[location.ID] = []UnreadPeriod{period}
+				unread.Periods[location.ID] = []state.UnreadPeriod{period}
 			}
 		}
 	}

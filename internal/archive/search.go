@@ -141,7 +141,8 @@ func (s *Service) FindRecords(
 }
 
 // FindWindows returns the windows of ids that opened in starts, which must precede the archive's cursor, in ascending
-// order. It skips missed periods and damaged objects. With an UnreadError, it returns the windows of the other objects.
+// order. It skips missed periods and damaged objects. With a state.UnreadArchiveError, it returns the windows of the
+// other objects.
 func (s *Service) FindWindows(
 	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 ) (map[model.TraceID][]assembly.Window, error) {
@@ -176,7 +177,8 @@ func (s *Service) FindWindows(
 	if err != nil || len(call.unread) == 0 {
 		return windows, err
 	}
-	periodsByGroup, unread := map[int][]UnreadPeriod{}, &UnreadError{map[model.TraceID][]UnreadPeriod{}}
+	periodsByGroup := map[int][]state.UnreadPeriod{}
+	unread := &state.UnreadArchiveError{Periods: map[model.TraceID][]state.UnreadPeriod{}}
 	for target, period := range call.unread {
 		periodsByGroup[target.Group] = append(periodsByGroup[target.Group], period)
 	}

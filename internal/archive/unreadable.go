@@ -27,25 +27,9 @@ func isLasting(startTime time.Time, period model.TimeRange) bool {
 	return time.Since(startTime) >= lastingPeriodCount*period.To.Sub(period.From)
 }
 
-// UnreadPeriod is a period with an object whose read has failed, and may succeed later.
-type UnreadPeriod struct {
-	model.TimeRange
-	IsLasting bool
-}
-
-// UnreadError has the trace IDs for which a result is incomplete, because they need objects that cannot be read while
-// the archive itself can. The result is valid for all other IDs.
-type UnreadError struct {
-	Periods map[model.TraceID][]UnreadPeriod
-}
-
-func (e *UnreadError) Error() string {
-	return fmt.Sprintf("%d traces need objects of the archive that cannot be read", len(e.Periods))
-}
-
 // unreadableObject is the latest failed read of an uploaded object.
 type unreadableObject struct {
-	UnreadPeriod
+	state.UnreadPeriod
 	err               error
 	failedAt, triedAt time.Time
 }
@@ -58,8 +42,8 @@ type unreadableObjects struct {
 	version uint64
 }
 
-// GetUnreadableVersion returns a number that increases when a call that has returned an UnreadError may give another
-// result.
+// GetUnreadableVersion returns a number that increases when a call that has returned a state.UnreadArchiveError may
+// give another result.
 func (s *Service) GetUnreadableVersion() uint64 {
 	s.unreadable.mutex.Lock()
 	defer s.unreadable.mutex.Unlock()
@@ -77,7 +61,7 @@ func (s *Service) recordFailure(name string, period model.TimeRange, err error) 
 	defer u.mutex.Unlock()
 	known, isKnown := u.byName[name]
 	if !isKnown || isDamage(known.err) {
-		known = unreadableObject{UnreadPeriod: UnreadPeriod{TimeRange: period}, failedAt: now}
+		known = unreadableObject{UnreadPeriod: state.UnreadPeriod{TimeRange: period}, failedAt: now}
 	} else if isDamage(err) {
 		u.version++
 	}
@@ -87,6 +71,21 @@ func (s *Service) recordFailure(name string, period model.TimeRange, err error) 
 	}
 	known.err, known.triedAt = err, now
 	u.byName[name] = known
+}
+
+// AttributeFailure returns a state.UnreadArchiveError in place of err, the error of a read of id that needs the periods
+// from start on, if some of their objects are known to be unreadable or damaged while the archive can be read.
+func (s *Service) AttributeFailure(ctx context.Context, id model.TraceID, start model.Time, err error) error {
+	current, unread := s.config.View.GetState(), state.UnreadPeriod{}
+	for _, object := range s.unreadable.removeExpired(current.Archive.From) {
+		if object.To > max(start, unread.To) {
+			unread = object.UnreadPeriod
+		}
+	}
+	if unread.To == 0 || s.checkAccess(ctx, current) != nil {
+		return err
+	}
+	return &state.UnreadArchiveError{Periods: map[model.TraceID][]state.UnreadPeriod{id: {unread}}}
 }
 
 func (u *unreadableObjects) getObject(name string) unreadableObject {
@@ -164,11 +163,11 @@ type partialRead struct {
 	isAccessChecked atomic.Bool
 
 	mutex  sync.Mutex
-	unread map[object]UnreadPeriod
+	unread map[object]state.UnreadPeriod
 }
 
 func (s *Service) newPartialRead(current *state.State) *partialRead {
-	return &partialRead{service: s, state: current, unread: map[object]UnreadPeriod{}}
+	return &partialRead{service: s, state: current, unread: map[object]state.UnreadPeriod{}}
 }
 
 // readObject calls read for target, unless that would only wait for another timeout. It fails only if the error is not
@@ -195,6 +194,6 @@ func (p *partialRead) readObject(ctx context.Context, target object, read func()
 	known := p.service.unreadable.getObject(name)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.unread[target] = UnreadPeriod{target.Period, known.IsLasting}
+	p.unread[target] = state.UnreadPeriod{TimeRange: target.Period, IsLasting: known.IsLasting}
 	return nil
 }

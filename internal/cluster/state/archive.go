@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -30,8 +31,8 @@ type Archive struct {
 	Empty []model.TimeRange `cbor:",omitempty"`
 	// Incomplete has the uploaded periods that may lack spans, because they overlapped State.Losses by then.
 	Incomplete []model.TimeRange `cbor:",omitempty"`
-	// WriterID is in the names of the objects from Cursor on. It is zero until model.FormatVersion7 and a restore, and then
-	// random for each IncarnationID. PreviousWriterID is that of the restored backup.
+	// WriterID is in the names of the objects from Cursor on. It is zero until model.FormatVersion7 and a restore, and
+	// then random for each IncarnationID. PreviousWriterID is that of the restored backup.
 	IncarnationID, WriterID, PreviousWriterID uint64 `cbor:",omitempty"`
 	// WriterPeriods has the periods before Cursor whose objects have a writer ID other than zero.
 	WriterPeriods map[uint64][]model.TimeRange `cbor:",omitempty"`
@@ -73,6 +74,22 @@ type ArchiveStatus struct {
 type UnreadableObjects struct {
 	Periods []model.TimeRange
 	Failure string
+}
+
+// UnreadPeriod is a period with an object whose read has failed, and may succeed later.
+type UnreadPeriod struct {
+	model.TimeRange
+	IsLasting bool
+}
+
+// UnreadArchiveError has the trace IDs for which a result is incomplete, because they need objects that cannot be read
+// while the archive itself can. The result is valid for all other IDs.
+type UnreadArchiveError struct {
+	Periods map[model.TraceID][]UnreadPeriod
+}
+
+func (e *UnreadArchiveError) Error() string {
+	return fmt.Sprintf("%d traces need objects of the archive that cannot be read", len(e.Periods))
 }
 
 // GetWriterID returns the writer ID in the names of the objects of period.

@@ -25,18 +25,28 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 	for _, gap := range archive.ListGaps() {
 		status.Archive.Missed = append(status.Archive.Missed, api.MissedPeriod{From: gap.From.UTC(), To: gap.To.UTC()})
 	}
-	addNotice := func(format string, periods []model.TimeRange, remedy string) {
-		if len(periods) > 0 {
-			description := fmt.Sprintf(format, formatPeriods(periods))
-			status.Notices = append(status.Notices, api.Problem{Description: description, Remedy: remedy})
-		}
-	}
 	for missed := range slices.Chunk(archive.Missed, 1) {
-		addNotice("The archive has missed the spans that arrived %s.", missed,
+		addPeriodsNotice(status, "The archive has missed the spans that arrived %s.", missed,
 			"None. Only the stored traces of that period can be read.")
 	}
-	addNotice("The archive has missed the spans that arrived %s and whose every copy was lost.", archive.Incomplete,
-		"None. The other spans of that time can be read.")
+	addPeriodsNotice(status, "The archive has missed the spans that arrived %s and whose every copy was lost.",
+		archive.Incomplete, "None. The other spans of that time can be read.")
+	diagnoseArchiveNodes(status, cluster, archive)
+	if len(status.Problems) > problemCount && status.Health == api.HealthOK {
+		status.Health, status.IsOnlyExportDegraded = api.HealthDegraded, true
+		status.Summary += " The archive needs attention."
+	}
+}
+
+// addPeriodsNotice adds nothing if periods is empty. format has one verb, for them.
+func addPeriodsNotice(status *api.Status, format string, periods []model.TimeRange, remedy string) {
+	if len(periods) > 0 {
+		description := fmt.Sprintf(format, formatPeriods(periods))
+		status.Notices = append(status.Notices, api.Problem{Description: description, Remedy: remedy})
+	}
+}
+
+func diagnoseArchiveNodes(status *api.Status, cluster *state.ClusterStatus, archive *state.Archive) {
 	var unconfigured, withoutAccess []model.NodeID
 	accessFailure, isLasting := "", false
 	var unreadable, damaged state.UnreadableObjects
@@ -72,22 +82,18 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 			"The archive has unreadable objects with the spans that arrived %s: %s", formatPeriods(unreadable.Periods),
 			unreadable.Failure)
 	}
-	addNotice("The archive has damaged objects with the spans that arrived %s.", damaged.Periods,
+	addPeriodsNotice(status, "The archive has damaged objects with the spans that arrived %s.", damaged.Periods,
 		"None. Reads that need them fail, and links to their traces stay unresolved. One error is "+damaged.Failure)
 	if len(unconfigured) > 0 {
 		addProblem(status, "Restart them with that URL.",
 			"Nodes %q lack --archive-url %s, so they neither upload nor read archived spans.", unconfigured, archive.URL)
-	}
-	if len(status.Problems) > problemCount && status.Health == api.HealthOK {
-		status.Health, status.IsOnlyExportDegraded = api.HealthDegraded, true
-		status.Summary += " The archive needs attention."
 	}
 }
 
 func formatPeriods(periods []model.TimeRange) string {
 	var parts []string
 	for _, period := range periods {
-		parts = append(parts, fmt.Sprintf("from %s to %s", api.FormatTime(period.From.UTC()), api.FormatTime(period.To.UTC())))
+		parts = append(parts, "from "+api.FormatTime(period.From.UTC())+" to "+api.FormatTime(period.To.UTC()))
 	}
 	return strings.Join(parts, " and ")
 }

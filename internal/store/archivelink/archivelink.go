@@ -35,9 +35,10 @@ const (
 	pollsPerPeriod = 4
 )
 
-// Archive reads archived traces. archive.Service implements it, and describes the results with an archive.UnreadError.
+// Archive reads archived traces. archive.Service implements it.
 type Archive interface {
 	GetUnreadableVersion() uint64
+	AttributeFailure(ctx context.Context, id model.TraceID, start model.Time, err error) error
 	FindWindows(
 		ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 	) (map[model.TraceID][]assembly.Window, error)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/archive"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
 )
@@ -61,7 +61,7 @@ func (p *pass) takeDeferredLinks(snapshot *registry.Snapshot) {
 }
 
 // addUnreadPeriods takes those of periods in which l can mean a window. It follows addWindows for the same periods.
-func (l *link) addUnreadPeriods(periods []archive.UnreadPeriod, lookback time.Duration) {
+func (l *link) addUnreadPeriods(periods []state.UnreadPeriod, lookback time.Duration) {
 	for _, period := range periods {
 		isSuperseded := len(l.sourceStarts) == 0 && period.To <= l.windows[len(l.windows)-1].Start
 		if !isSuperseded && period.From <= l.allSourceStarts[len(l.allSourceStarts)-1].Add(lookback) {
@@ -71,7 +71,7 @@ func (l *link) addUnreadPeriods(periods []archive.UnreadPeriod, lookback time.Du
 }
 
 // dropUnreadTargets defers the links to the targets of unread, and returns the other unfinished ones of targets.
-func (p *pass) dropUnreadTargets(targets []*target, unread *archive.UnreadError) []*target {
+func (p *pass) dropUnreadTargets(targets []*target, unread *state.UnreadArchiveError) []*target {
 	for _, g := range p.groups {
 		for _, l := range g.links {
 			for _, period := range unread.Periods[l.target] {

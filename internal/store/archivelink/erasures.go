@@ -25,7 +25,11 @@ func (s *storer) isErased(ctx context.Context, t *target, data []byte, positionC
 		}
 	}
 	if t.window.MayHaveLateSpans && erasures.MayMatchFilter(t.Start) {
-		return s.MatchLateSpans(ctx, erasures, t.TraceKey)
+		isMatch, err := s.MatchLateSpans(ctx, erasures, t.TraceKey)
+		if err != nil {
+			err = s.Archive.AttributeFailure(ctx, t.ID, t.Start, err)
+		}
+		return isMatch, err
 	}
 	return false, nil
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 )
 
@@ -44,7 +44,7 @@ func (p *pass) findTargets(ctx context.Context) error {
 			}
 		}
 		windows, err := p.findWindows(ctx, ids, model.TimeRange{From: from, To: end})
-		unread, isPartial := errors.AsType[*archive.UnreadError](err)
+		unread, isPartial := errors.AsType[*state.UnreadArchiveError](err)
 		if err != nil && !isPartial {
 			return err
 		}

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"flowdedup/internal/archive"
 	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/otlp/stored"
 	"flowdedup/internal/platform/model"
@@ -44,7 +44,7 @@ func (p *pass) storeTargets(ctx context.Context) error {
 	storer := &storer{pass: p, writer: p.shard.NewArchiveWriter(max(p.View.GetTime(), p.readTo))}
 	for positionCount := maxFetchPositions; len(targets) > 0; {
 		storedCount, err := storer.storeBatch(ctx, targets, positionCount)
-		switch unread, isPartial := errors.AsType[*archive.UnreadError](err); {
+		switch unread, isPartial := errors.AsType[*state.UnreadArchiveError](err); {
 		case isPartial:
 			targets = p.dropUnreadTargets(targets, unread)
 		case errors.Is(err, stream.ErrTooLarge) && positionCount > 1:

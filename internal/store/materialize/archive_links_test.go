@@ -23,6 +23,10 @@ type archive struct{ *pipeline }
 
 func (a *archive) GetUnreadableVersion() uint64 { return 0 }
 
+func (a *archive) AttributeFailure(_ context.Context, _ model.TraceID, _ model.Time, err error) error {
+	return err
+}
+
 func (a *archive) FindWindows(
 	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
 ) (map[model.TraceID][]assembly.Window, error) {
