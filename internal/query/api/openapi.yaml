@@ -1294,7 +1294,7 @@ components:
         is_only_export_degraded: {type: boolean, description: "The health would be ok without the export and the archive."}
         archive:
           type: object
-          description: The archive has the spans that arrived in a half-open range, except in the missed periods.
+          description: The archive has the spans that arrived in a half-open range. The missed periods lack some or all.
           required: [url, retention_seconds, from, to, missed]
           properties:
             url: {type: string}
