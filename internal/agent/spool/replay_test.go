@@ -20,7 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"flowdedup/internal/ingest/agentapi"
-	"flowdedup/internal/platform/host"
 )
 
 const (
@@ -64,10 +63,8 @@ func (m *replayModel) buildRandomRequest() (request []byte, oversizedCount int) 
 	return request, oversizedCount
 }
 
-func (m *replayModel) deliverRequest(ctx context.Context, request []byte, _ string) (ReplayOutcome, error) {
-	if host.Sleep(ctx, time.Millisecond) != nil {
-		return Deferred, nil
-	}
+func (m *replayModel) deliverRequest(_ context.Context, request []byte, _ string) (ReplayOutcome, error) {
+	time.Sleep(time.Millisecond)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(request) > testProxyLimit {
