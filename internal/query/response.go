@@ -128,6 +128,7 @@ func (s *ResponseStream) flush() error {
 
 func (s *ResponseStream) sendBytes(data []byte) error {
 	if s.readTimer != nil {
+		s.account.MarkStreaming(func() { s.readTimer.Reset(readTimeout) })
 		s.isWriting.Store(true)
 		defer s.isWriting.Store(false)
 		defer s.readTimer.Reset(readTimeout)

@@ -2,7 +2,8 @@
 //
 // A read reserves memory before it uses it, and waits in arrival order until there is some. A read that has started
 // may turn out to need more. So that such reads never wait for each other for ever, one read of a pool at a time may
-// exceed the pool's capacity.
+// exceed the pool's capacity. A read that streams its response can no longer be refused, and may last for hours. So it
+// turns a small overdraft into debt, which keeps only the other reads from taking the overdraft.
 package readbudget
 
 import (
@@ -10,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,10 @@ const (
 	minOverdraftLimit = 512 << 20
 	// After maxCapacityWait the first read in the queue may exceed the capacity, which slow clients can hold for hours.
 	maxCapacityWait = 2 * time.Second
+	// maxDebt suffices for a download with a group of the default size limit.
+	maxDebt = 48 << 20
+	// waitReportInterval is the time between the calls of the argument of MarkStreaming.
+	waitReportInterval = time.Second
 )
 
 // ErrExhausted means that a read did not get the memory that it needs.
@@ -55,8 +61,10 @@ type Pool struct {
 	// queueHead is held by the first of the accounts that wait for their first reservation.
 	queueHead *semaphore.Weighted
 
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// usedSize exceeds capacity by the debt. debtors has the accounts that have added to that.
 	usedSize int64
+	debtors  []*Account
 	// overdraftOwner, unless nil, has reserved overdraftSize bytes in addition to usedSize.
 	overdraftOwner *Account
 	overdraftSize  int64
@@ -103,6 +111,8 @@ type Account struct {
 	usedSize int64
 	// largeStep is held from BeginLargeStep to EndLargeStep.
 	largeStep *semaphore.Weighted
+	// reportWait is nil until MarkStreaming.
+	reportWait atomic.Pointer[func()]
 }
 
 type contextKey struct{}
@@ -140,17 +150,50 @@ func (a *Account) Reserve(ctx context.Context, size int64) error {
 }
 
 func (a *Account) waitForMemory(ctx context.Context, size int64, allowsOverdraft bool) error {
+	var ticks <-chan time.Time
 	for {
 		released, err := a.tryReserve(size, allowsOverdraft && ctx.Err() == nil)
 		if released == nil {
 			return err
 		}
+		if ticks == nil {
+			ticks = time.Tick(waitReportInterval)
+		}
 		a.pool.waitingCount.Add(1)
-		err = notify.Wait(ctx, released)
+		select {
+		case <-released:
+		case <-ticks:
+			if reportWait := a.reportWait.Load(); reportWait != nil {
+				(*reportWait)()
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
 		if a.pool.waitingCount.Add(-1); err != nil {
 			return fmt.Errorf("%w by other reads: %w", ErrExhausted, err)
 		}
 	}
+}
+
+// MarkStreaming precedes each write of the read's response. From then on, a calls reportWait regularly while it waits
+// for memory. That wait ends, because the owner of the overdraft never waits.
+func (a *Account) MarkStreaming(reportWait func()) {
+	if a == nil {
+		return
+	}
+	a.reportWait.Store(&reportWait)
+	p := a.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.overdraftOwner != a || p.usedSize+p.overdraftSize > p.capacity+maxDebt {
+		return
+	}
+	a.usedSize, p.usedSize = a.usedSize+p.overdraftSize, p.usedSize+p.overdraftSize
+	p.overdraftOwner, p.overdraftSize = nil, 0
+	if p.usedSize > p.capacity && !slices.Contains(p.debtors, a) {
+		p.debtors = append(p.debtors, a)
+	}
+	p.released.NotifyAll()
 }
 
 // BeginLargeStep waits until no other goroutine of the read is in a step that may need the whole overdraft. Unless it
@@ -169,14 +212,14 @@ func (a *Account) EndLargeStep() {
 	}
 }
 
-// HasOverdraft reports whether a is the one account that exceeds the pool's capacity.
+// HasOverdraft reports whether a exceeds the pool's capacity, by the overdraft or by debt.
 func (a *Account) HasOverdraft() bool {
 	if a == nil {
 		return false
 	}
 	a.pool.mutex.Lock()
 	defer a.pool.mutex.Unlock()
-	return a.pool.overdraftOwner == a
+	return a.pool.overdraftOwner == a || slices.Contains(a.pool.debtors, a)
 }
 
 func (a *Account) hasReservation() bool {
@@ -190,7 +233,8 @@ func (a *Account) tryReserve(size int64, allowsOverdraft bool) (released <-chan 
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	mayOverdraw := p.overdraftOwner == a || p.overdraftOwner == nil && allowsOverdraft
+	mayOverdraw := p.overdraftOwner == a ||
+		p.overdraftOwner == nil && allowsOverdraft && (p.usedSize <= p.capacity || a.reportWait.Load() != nil)
 	switch {
 	case p.usedSize+size <= p.capacity:
 		a.usedSize, p.usedSize = a.usedSize+size, p.usedSize+size
@@ -235,6 +279,9 @@ func (a *Account) Release(size int64) {
 	}
 	size = min(size, a.usedSize)
 	a.usedSize, p.usedSize = a.usedSize-size, p.usedSize-size
+	p.debtors = slices.DeleteFunc(p.debtors, func(debtor *Account) bool {
+		return p.usedSize <= p.capacity || debtor.usedSize == 0
+	})
 	p.released.NotifyAll()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,68 @@ func TestGrowingReadsAllFinishWithinCapacityPlusOneRead(t *testing.T) {
 		}
 		reads.Wait()
 		require.Zero(t, pool.GetReservedSize())
+	})
+}
+
+// Each read gives up after readTimeout without progress, as those of the API do.
+func TestStreamingReadsAreNeverAbortedWhileOthersAreRefused(t *testing.T) {
+	const capacity, scanSize, maxStepSize, readTimeout = 80 << 20, 36 << 20, 100 << 20, 8 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(capacity)
+		var reads sync.WaitGroup
+		var completedCount, refusedCount atomic.Int64
+		for seed := range uint64(200) {
+			reads.Go(func() {
+				random, account := rand.New(rand.NewPCG(seed, 1)), pool.OpenAccount()
+				defer account.Close()
+				time.Sleep(time.Duration(random.IntN(2000)) * time.Second)
+				ctx, cancel := context.WithCancel(t.Context())
+				timer := time.AfterFunc(readTimeout, cancel)
+				defer timer.Stop()
+				if account.Reserve(ctx, scanSize) != nil {
+					refusedCount.Add(1)
+					return
+				}
+				recordProgress := func() { timer.Reset(readTimeout) }
+				for range 20 {
+					account.MarkStreaming(recordProgress)
+					size := random.Int64N(maxStepSize)
+					if err := account.Reserve(ctx, size); err != nil {
+						t.Error(err)
+						return
+					}
+					assert.LessOrEqual(t, pool.GetReservedSize(), int64(capacity+maxDebt+maxStepSize))
+					recordProgress()
+					account.MarkStreaming(recordProgress)
+					time.Sleep(time.Duration(random.IntN(5000)) * time.Millisecond)
+					account.Release(size)
+					recordProgress()
+				}
+				completedCount.Add(1)
+			})
+		}
+		reads.Wait()
+		require.Greater(t, min(completedCount.Load(), refusedCount.Load()), int64(20))
+		require.Zero(t, pool.GetReservedSize())
+	})
+}
+
+func TestDownloadBeyondTheCapacityLeavesTheOverdraftToOtherDownloadsOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(100)
+		first, second, third := pool.OpenAccount(), pool.OpenAccount(), pool.OpenAccount()
+		for _, account := range []*Account{first, second} {
+			require.NoError(t, account.Reserve(t.Context(), 90))
+			account.MarkStreaming(func() {})
+		}
+		require.True(t, second.HasOverdraft())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, first.Reserve(ctx, 50))
+		first.Release(50)
+		require.ErrorIs(t, third.Reserve(ctx, 1), ErrExhausted)
+		first.Close()
+		require.False(t, second.HasOverdraft())
 	})
 }
 
