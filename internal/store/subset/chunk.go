@@ -15,7 +15,7 @@ const (
 	noRank         = maxChunkLength
 	// A token has a bitmap if it has minBitmapCount containers, and the bitmap takes at most bitsPerPosting for each.
 	minBitmapCount = 16
-	bitsPerPosting = 32
+	bitsPerPosting = 64
 )
 
 // chunk is an immutable inverted index whose arrays have no pointers. A container's rank is its position in the order

@@ -15,24 +15,38 @@ type rankSet struct {
 	firstWord, count int
 }
 
-// getBitmapWord is getWord for a bitmap.
-func (r *rankSet) getBitmapWord(index int) uint64 {
-	if position := uint(index - r.firstWord); position < uint(len(r.bitmap)) {
-		return r.bitmap[position]
-	}
-	return 0
-}
-
 // getWord returns a bit for each of the wordBits ranks from index * wordBits on.
 func (r *rankSet) getWord(index int) (word uint64) {
 	if r.bitmap != nil {
-		return r.getBitmapWord(index)
+		if position := uint(index - r.firstWord); position < uint(len(r.bitmap)) {
+			return r.bitmap[position]
+		}
+		return 0
 	}
 	position, _ := slices.BinarySearch(r.list, uint16(index*wordBits))
 	for ; position < len(r.list) && int(r.list[position]/wordBits) == index; position++ {
 		word |= 1 << (r.list[position] % wordBits)
 	}
 	return word
+}
+
+// intersectWords keeps those bits of words, the first of which has index, that r has. It reports whether any remain.
+func (r *rankSet) intersectWords(index int, words []uint64) bool {
+	var union uint64
+	if offset := index - r.firstWord; offset >= 0 && offset+len(words) <= len(r.bitmap) {
+		for position, word := range r.bitmap[offset:][:len(words)] {
+			words[position] &= word
+			union |= words[position]
+		}
+		return union != 0
+	}
+	for position := range words {
+		if words[position] != 0 {
+			words[position] &= r.getWord(index + position)
+			union |= words[position]
+		}
+	}
+	return union != 0
 }
 
 // appendRanks appends the ranks in ascending order.

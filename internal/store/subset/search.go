@@ -8,6 +8,9 @@ import (
 // A search intersects the rank sets of a candidate's tokens, wordBits containers at a time and the rarest sets first.
 // So it costs little for each container even where thousands of variants of one flow share all of their labels.
 
+// blockWordCount words are intersected together, because a mispredicted branch costs as much as all of them.
+const blockWordCount = 32
+
 // chunkSearch is the search of one chunk for one candidate after another.
 type chunkSearch struct {
 	*chunk
@@ -19,6 +22,7 @@ type chunkSearch struct {
 	// sets and tokens are buffers for the candidate.
 	sets   []rankSet
 	tokens []uint64
+	block  [blockWordCount]uint64
 }
 
 func (c *chunk) getMatch(rank int) Match {
@@ -37,13 +41,18 @@ func (s *chunkSearch) selectBySize(count int, getRank func(position int) int) (f
 	return countBelow(s.candidate.minSize), count
 }
 
-// scanWords offers the first eligible container of ranks that has signature, and whose bit selectBits keeps.
-func (s *chunkSearch) scanWords(ranks *rankSet, signature uint64, selectBits func(index int, word uint64) uint64) {
+// bitSelector returns the bits to keep of the word at index.
+type bitSelector func(index int, word uint64) uint64
+
+// scanSets offers the first eligible container that is in all of sets and has signature, and that selectBits keeps.
+func (s *chunkSearch) scanSets(sets []rankSet, signature uint64, selectBits bitSelector) {
+	ranks := &sets[0]
 	if ranks.bitmap != nil {
 		from, to := s.selectBySize(len(s.headers), func(rank int) int { return rank })
 		end := min((to+wordBits-1)/wordBits, ranks.firstWord+len(ranks.bitmap))
-		for index := max(from/wordBits, ranks.firstWord); index < end; index++ {
-			if word := ranks.getBitmapWord(index); word != 0 && s.offerFirst(index, selectBits(index, word)) {
+		for index := max(from/wordBits, ranks.firstWord); index < end; index += blockWordCount {
+			count := copy(s.block[:], ranks.bitmap[index-ranks.firstWord:end-ranks.firstWord])
+			if s.searchBlock(index, s.block[:count], sets[1:], selectBits) {
 				return
 			}
 		}
@@ -51,16 +60,32 @@ func (s *chunkSearch) scanWords(ranks *rankSet, signature uint64, selectBits fun
 	}
 	from, to := s.selectBySize(len(ranks.list), func(position int) int { return int(ranks.list[position]) })
 	for list := ranks.list[from:to]; len(list) > 0; {
-		index, word := int(list[0]/wordBits), uint64(0)
-		for ; len(list) > 0 && int(list[0]/wordBits) == index; list = list[1:] {
-			if s.signatures[list[0]]&signature == signature {
-				word |= 1 << (list[0] % wordBits)
-			}
+		rank := list[0]
+		if list = list[1:]; s.signatures[rank]&signature != signature {
+			continue
 		}
-		if word != 0 && s.offerFirst(index, selectBits(index, word)) {
+		for s.block[0] = 1 << (rank % wordBits); len(list) > 0 && list[0]/wordBits == rank/wordBits; list = list[1:] {
+			s.block[0] |= 1 << (list[0] % wordBits)
+		}
+		if s.searchBlock(int(rank/wordBits), s.block[:1], sets[1:], selectBits) {
 			return
 		}
 	}
+}
+
+// searchBlock is scanSets for the containers of words, the first of which has index. It reports whether it found one.
+func (s *chunkSearch) searchBlock(index int, words []uint64, sets []rankSet, selectBits bitSelector) bool {
+	for position := range sets {
+		if !sets[position].intersectWords(index, words) {
+			return false
+		}
+	}
+	for position, word := range words {
+		if word != 0 && s.offerFirst(index+position, selectBits(index+position, word)) {
+			return true
+		}
+	}
+	return false
 }
 
 // offerFirst applies the parts of the rule that concern no token to the containers of the word at index, and reports
@@ -83,20 +108,11 @@ func (s *chunkSearch) offerFirst(index int, word uint64) bool {
 // searchByTokens finds the containers that have every token of the candidate.
 func (s *chunkSearch) searchByTokens() {
 	text, variants := s.candidate.splitTokens()
-	if !s.findSets(text) {
-		return
+	if s.findSets(text) {
+		s.scanSets(s.sets, computeSignature(text), func(index int, word uint64) uint64 {
+			return s.selectByVariants(index, word, variants)
+		})
 	}
-	rarest, others := &s.sets[0], s.sets[1:]
-	s.scanWords(rarest, computeSignature(text), func(index int, word uint64) uint64 {
-		for position := 0; position < len(others) && word != 0; position++ {
-			if set := &others[position]; set.bitmap != nil {
-				word &= set.getBitmapWord(index)
-			} else {
-				word &= set.getWord(index)
-			}
-		}
-		return s.selectByVariants(index, word, variants)
-	})
 }
 
 // findSets reports whether each of tokens is in some container. If so, s.sets has their rank sets: first the smallest,
@@ -134,7 +150,7 @@ func (s *chunkSearch) findSets(tokens []uint64) bool {
 func (s *chunkSearch) searchTruncated() {
 	text, variants := s.candidate.splitTokens()
 	s.tokens = append(s.tokens[:0], text...)
-	s.scanWords(&s.truncated, 0, func(index int, word uint64) uint64 {
+	s.scanSets([]rankSet{s.truncated}, 0, func(index int, word uint64) uint64 {
 		hasAnyLabel := word & s.findWord(anyOmissionToken, index)
 		word &^= hasAnyLabel
 		// A token that excludes a container probably excludes the next ones too, so it moves to the front.
