@@ -3,7 +3,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -64,33 +63,31 @@ func TestEveryRouteFindsTheStoredArchivedAndRecentWindowsOfAnID(t *testing.T) {
 	require.Contains(t, explanation.Summary, "may have further windows")
 }
 
+// Each ID is another chance to read between the release of its first window and its owner's next step.
 func TestReleaseOfAWindowDoesNotHideTheNextOne(t *testing.T) {
 	t.Parallel()
 	c := startWithRepresentative(t, 6*time.Second, 6*time.Second)
-	var spans []harness.Span
-	for number := range 8 {
-		spans = append(spans, listJobSpans(harness.NewTraceID(number))[:2]...)
-	}
-	first := c.Nodes[0].SendSpans(spans...)
-	c.WaitUntilTime(first.Add(c.Window + c.Lookback))
-	second := c.Nodes[0].SendSpans(spans...)
-	c.WaitUntilTime(second.Add(5 * time.Second))
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
-	defer cancel()
-	readers, ctx := errgroup.WithContext(ctx)
-	for index, span := range spans {
+	var readers errgroup.Group
+	for number := range 24 {
+		node, spans := c.Nodes[number%len(c.Nodes)], listJobSpans(harness.NewTraceID(number))[:2]
+		first := node.SendSpans(spans...)
 		readers.Go(func() error {
-			for {
-				trace, err := c.Nodes[index%len(c.Nodes)].Client.RecoverTrace(ctx, span.Trace, nil)
-				isLate := time.Since(second) > c.Window+c.Lookback
-				if isLate || err == nil && trace.WindowStart.Equal(second) {
+			time.Sleep(time.Until(first.Add(c.Window + c.Lookback + time.Second/2)))
+			second, err := node.TrySendTraces(t.Context(), harness.BuildTraces(spans...))
+			if err != nil {
+				return err
+			}
+			for time.Sleep(time.Until(second.Add(5 * time.Second))); ; time.Sleep(5 * time.Millisecond) {
+				trace, err := node.Client.RecoverTrace(t.Context(), spans[0].Trace, nil)
+				if time.Since(second) > c.Window+c.Lookback || err == nil && trace.WindowStart.Equal(second) {
 					return nil
 				}
-				if err != nil && query.GetStatusCode(err) == http.StatusNotFound {
+				if query.GetStatusCode(err) == http.StatusNotFound {
 					return err
 				}
 			}
 		})
+		time.Sleep(time.Second / 2)
 	}
 	require.NoError(t, readers.Wait())
 }

@@ -71,11 +71,13 @@ func (c *Client) LocateLateSpans(
 	return late, err
 }
 
-// VisitLateSpans is LocateLateSpans for all trace IDs, in pages. It needs format version 7.
-func (c *Client) VisitLateSpans(ctx context.Context, arrivals model.TimeRange, visit func(LateSpans) error) error {
+// VisitLateSpans is LocateLateSpans for all trace IDs of partitions, in pages. It needs format version 7.
+func (c *Client) VisitLateSpans(
+	ctx context.Context, partitions []model.Partition, arrivals model.TimeRange, visit func(LateSpans) error,
+) error {
 	var queries []lateRecordQuery
-	for _, query := range c.listPartitionQueries() {
-		queries = append(queries, lateRecordQuery{Partition: query.Partition})
+	for _, partition := range partitions {
+		queries = append(queries, lateRecordQuery{Partition: partition})
 	}
 	return c.visitLateRecords(ctx, queries, arrivals, visit)
 }

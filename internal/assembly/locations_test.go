@@ -43,7 +43,11 @@ func (c *testCluster) checkLateSpans(arrivals model.TimeRange) {
 		return
 	}
 	listed := map[model.TraceID]LateSpans{}
-	require.NoError(c.t, c.client.VisitLateSpans(c.t.Context(), arrivals, func(page LateSpans) error {
+	var partitions []model.Partition
+	for partition := range model.Partition(c.history.settings.PartitionCount) {
+		partitions = append(partitions, partition)
+	}
+	require.NoError(c.t, c.client.VisitLateSpans(c.t.Context(), partitions, arrivals, func(page LateSpans) error {
 		for _, late := range page {
 			listed[late.Window.ID] = append(listed[late.Window.ID], late)
 		}

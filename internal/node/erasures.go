@@ -14,7 +14,7 @@ func (n *Node) startErasureSearch(clients query.Clients) {
 	n.startComponent("erasure search", func(ctx context.Context) error {
 		return erasuresearch.Run(ctx, erasuresearch.Config{
 			Clients: clients, Node: n.ID, View: n.metadata, Queries: n.queries, Commit: n.metadata.Admin.AdvanceErasures,
-			Logger: n.Logger,
+			Transport: n.transport, Logger: n.Logger,
 		})
 	})
 }

@@ -29,6 +29,7 @@ An erasure selects a window, identified by ID and start, together with all its l
 | Resolve the filter to all matching windows | It reads every span in the logs. Only windows with late spans need it, about 1%. |
 | Hold back the cursor until the search has passed | Exact, but a slow search would fill the disks and cause refusals. |
 | Rows in the shards instead of the metadata | No limit on the windows, but a new command, a cache in each shard, and nothing for the readers outside them. |
+| One node reads all late spans | The first version. It does not grow with the cluster, which has 9,000 such windows a second at full size. |
 | Search inside the command | An unreachable archive or a failed node would prevent the erasure, and a window's first late span can arrive minutes later. |
 
 ## What failed
@@ -39,8 +40,10 @@ An erasure selects a window, identified by ID and start, together with all its l
 
 ## Costs and limits
 
-- Nothing changes without a pending erasure. For `2 * window + lookback` after one with a filter, one node fetches every window with late spans that opened before it, eight at a time.
-  That is not measured at full size. At 9,000 such windows a second it will fall behind, and then omits late spans and reports the gap.
+- Nothing changes without a pending erasure. For `2 * window + lookback` after one with a filter, the owners of the partitions fetch every window with late spans that opened before it, eight at a time.
+  Three nodes and the generator shared four cores of a busy machine, at 100,000 spans/s with 1,100 late spans/s, a window of 10 s and a lookback of 40 s. In one run, the search reached the erasure's time after 7 s.
+  The nodes took 29.9 CPU-seconds in the 30 s after the command, and 14.2 in the 30 s before it. No request was refused. It is not measured at full size.
+- One node checks the stored windows that have archived late spans, with several reads of the archive each. For a day of a large cluster, that can take much longer than a minute, and the status says so.
 - `erase --where` waits for the assembly of its own moment, and for 5 s at most.
 - Recovering a window from before a filter also reads its late spans. A link into the archive does so only for a target that may have any.
 - The search needs format version 7. An erasure from before keeps its meaning, and `erase status` says what it lacks.

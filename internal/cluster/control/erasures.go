@@ -63,11 +63,7 @@ func advanceErasures(current *state.State, updates []model.ErasureProgress) {
 			continue
 		}
 		e := *erasures.List[index]
-		search := *e.Search
-		search.CheckedTo = max(search.CheckedTo, update.Search.CheckedTo)
-		search.UncheckedBefore = max(search.UncheckedBefore, update.Search.UncheckedBefore)
-		search.HasCheckedStore = search.HasCheckedStore || update.Search.HasCheckedStore
-		search.HasGap = search.HasGap || update.Search.HasGap
+		search := e.Search.Merge(update.Search)
 		e.Search, e.Windows = &search, slices.Clone(e.Windows)
 		for _, window := range update.Windows {
 			switch position, isListed := slices.BinarySearchFunc(e.Windows, window, model.TraceKey.Compare); {

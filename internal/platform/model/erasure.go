@@ -35,6 +35,13 @@ type LateSearch struct {
 	HasGap bool `cbor:",omitempty"`
 }
 
+// Merge returns s with the progress of other.
+func (s LateSearch) Merge(other LateSearch) LateSearch {
+	s.CheckedTo, s.UncheckedBefore = max(s.CheckedTo, other.CheckedTo), max(s.UncheckedBefore, other.UncheckedBefore)
+	s.HasCheckedStore, s.HasGap = s.HasCheckedStore || other.HasCheckedStore, s.HasGap || other.HasGap
+	return s
+}
+
 // IsSearching reports whether e.Windows can still grow.
 func (e *Erasure) IsSearching() bool {
 	return e.Search != nil && (!e.Search.HasCheckedStore || e.Search.CheckedTo < e.Search.End)

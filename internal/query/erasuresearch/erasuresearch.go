@@ -2,23 +2,26 @@
 //
 // A filter can match only a window or only one of its late spans, and must then erase both. They are in different
 // places and are released at different times, and a shard sees only one of them. So two searches compare them while
-// both exist: one follows the late spans in the logs (logs.go), and one visits the stored windows whose late spans are
-// pinned or archived (store.go).
+// both exist: one follows the late spans in the logs (logs.go), which the owners of their partitions read
+// (partitions.go), and one visits the stored windows whose late spans are pinned or archived (store.go).
 //
 // The first live member runs both. Their results only accumulate, so two at once do no harm, and a successor continues
 // from the metadata.
 package erasuresearch
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"flowdedup/internal/cluster/state"
+	"flowdedup/internal/cluster/transport"
 	"flowdedup/internal/otlp/erasure"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
@@ -29,6 +32,7 @@ import (
 const (
 	// concurrentWindowCount is the number of windows that one search reads at a time.
 	concurrentWindowCount = 8
+	checkTimeout          = time.Minute
 	commitTimeout         = 10 * time.Second
 	retryDelay            = time.Second
 )
@@ -36,9 +40,10 @@ const (
 // Config holds the dependencies of Run.
 type Config struct {
 	query.Clients
-	Node    model.NodeID
-	View    state.View
-	Queries *query.Handler
+	Node      model.NodeID
+	View      state.View
+	Queries   *query.Handler
+	Transport *transport.Transport
 	// Commit adds updates to the metadata, and returns once View has the result.
 	Commit func(ctx context.Context, updates []model.ErasureProgress) error
 	Logger *slog.Logger
@@ -46,37 +51,34 @@ type Config struct {
 
 // Run returns nil after ctx ends.
 func Run(ctx context.Context, config Config) error {
+	checker := &partitionChecker{Config: config}
+	checkMethod.Handle(config.Transport, checker.handleCheck)
 	var searches sync.WaitGroup
-	logs := new(logSearch)
 	searches.Go(func() {
-		runRounds(ctx, config, func(search *model.LateSearch) bool { return search.CheckedTo < search.End }, logs.runRound)
+		isPending := func(e *model.Erasure) bool { return e.Search != nil && e.Search.CheckedTo < e.Search.End }
+		runRounds(ctx, config, isPending, new(logSearch).runRound, checker.forgetWindows)
 	})
-	runRounds(ctx, config, func(search *model.LateSearch) bool { return !search.HasCheckedStore }, searchStore)
+	isPending := func(e *model.Erasure) bool { return e.Search != nil && !e.Search.HasCheckedStore }
+	runRounds(ctx, config, isPending, searchStore, func() {})
 	searches.Wait()
 	return nil
 }
 
-// runRounds calls run whenever this node is the first live member, and an erasure satisfies isPending.
+// runRounds calls run while this node is the first live member and an erasure satisfies isPending. It calls finish for
+// each state in which none does.
 func runRounds(
-	ctx context.Context, config Config, isPending func(*model.LateSearch) bool, run func(context.Context, *round) error,
+	ctx context.Context, config Config, isPending func(*model.Erasure) bool, run func(context.Context, *round) error,
+	finish func(),
 ) {
 	for ctx.Err() == nil {
 		current, changed := config.View.WatchState()
-		var pending []*model.Erasure
-		for _, e := range current.Erasures.ListErasures() {
-			if e.Search != nil && isPending(e.Search) {
-				pending = append(pending, e)
-			}
+		hasWork := slices.ContainsFunc(current.Erasures.ListErasures(), isPending)
+		if !hasWork {
+			finish()
 		}
-		if len(pending) == 0 || !isFirstLiveMember(current, config.Node) {
+		if !hasWork || !isFirstLiveMember(current, config.Node) {
 			_ = notify.Wait(ctx, changed) // The loop checks ctx.
-			continue
-		}
-		r := &round{
-			Config: config, current: current, erasures: pending, set: erasure.NewSet(pending),
-			updates: map[uint64]*model.ErasureProgress{},
-		}
-		if err := run(ctx, r); err != nil && ctx.Err() == nil {
+		} else if err := run(ctx, newRound(config, current, isPending)); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("an erasure's search of late spans will be repeated", "error", err)
 			_ = host.Sleep(ctx, retryDelay) // The loop checks ctx.
 		}
@@ -97,10 +99,23 @@ type round struct {
 	erasures []*model.Erasure
 	set      *erasure.Set
 
+	// windowCount counts the calls of addWindow.
+	windowCount atomic.Int64
+
 	mutex sync.Mutex
-	// updates is indexed by the number of the erasure. windowCount is the number of their windows.
-	updates     map[uint64]*model.ErasureProgress
-	windowCount int
+	// updates is indexed by the number of the erasure.
+	updates map[uint64]*model.ErasureProgress
+}
+
+func newRound(config Config, current *state.State, isIncluded func(*model.Erasure) bool) *round {
+	r := &round{Config: config, current: current, updates: map[uint64]*model.ErasureProgress{}}
+	for _, e := range current.Erasures.ListErasures() {
+		if isIncluded(e) {
+			r.erasures = append(r.erasures, e)
+		}
+	}
+	r.set = erasure.NewSet(r.erasures)
+	return r
 }
 
 // matcher reports whether erasures select a window.
@@ -125,40 +140,40 @@ func (r *round) findErasure(ctx context.Context, match matcher) (*model.Erasure,
 	return r.erasures[index], err
 }
 
-// updateErasure calls update with the pending addition to e.
-func (r *round) updateErasure(e *model.Erasure, update func(*model.ErasureProgress)) {
+func (r *round) addUpdate(added model.ErasureProgress) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.updates[e.Number] == nil {
-		r.updates[e.Number] = &model.ErasureProgress{Number: e.Number}
-	}
-	update(r.updates[e.Number])
+	update := cmp.Or(r.updates[added.Number], &model.ErasureProgress{Number: added.Number})
+	update.Search, update.Windows = update.Search.Merge(added.Search), append(update.Windows, added.Windows...)
+	r.updates[added.Number] = update
 }
 
-// addWindow adds window to e while the metadata has fewer than maxCount. Beyond that, the reads omit its late spans
-// once it is released, and the status says if a match is missing.
+// getFreeCount returns the number of windows that the metadata takes before it has maxCount. It may be negative.
+func (r *round) getFreeCount(maxCount int) int { return maxCount - r.current.Erasures.CountWindows() }
+
+// addWindow adds window to e, if it is among the first maxCount of r. Otherwise the reads omit its late spans once it
+// is released, and the status says if a match is missing.
 func (r *round) addWindow(e *model.Erasure, window model.TraceKey, maxCount int, isLateMatch bool) {
-	r.updateErasure(e, func(update *model.ErasureProgress) {
-		if r.current.Erasures.CountWindows()+r.windowCount < maxCount {
-			update.Windows = append(update.Windows, window)
-			r.windowCount++
-			return
-		}
-		update.Search.UncheckedBefore = max(update.Search.UncheckedBefore, window.Start+1)
-		update.Search.HasGap = update.Search.HasGap || isLateMatch
-	})
+	update := model.ErasureProgress{Number: e.Number, Windows: []model.TraceKey{window}}
+	if r.windowCount.Add(1) > int64(maxCount) {
+		update.Windows, update.Search = nil, model.LateSearch{UncheckedBefore: window.Start + 1, HasGap: isLateMatch}
+	}
+	r.addUpdate(update)
+}
+
+func (r *round) listUpdates() (updates []model.ErasureProgress) {
+	for _, number := range slices.Sorted(maps.Keys(r.updates)) {
+		updates = append(updates, *r.updates[number])
+	}
+	return updates
 }
 
 // commitUpdates does nothing if there are none.
 func (r *round) commitUpdates(ctx context.Context) error {
-	var updates []model.ErasureProgress
-	for _, number := range slices.Sorted(maps.Keys(r.updates)) {
-		updates = append(updates, *r.updates[number])
-	}
-	if len(updates) == 0 {
+	if len(r.updates) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	return r.Commit(ctx, updates)
+	return r.Commit(ctx, r.listUpdates())
 }

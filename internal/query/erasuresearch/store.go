@@ -54,9 +54,8 @@ func searchStore(ctx context.Context, r *round) error {
 	err = errors.Join(checks.Wait(), err)
 	for _, e := range r.erasures {
 		if err == nil || r.current.Time.Sub(e.Time) > maxRetryTime {
-			r.updateErasure(e, func(update *model.ErasureProgress) {
-				update.Search.HasCheckedStore, update.Search.HasGap = true, update.Search.HasGap || err != nil
-			})
+			search := model.LateSearch{HasCheckedStore: true, HasGap: err != nil}
+			r.addUpdate(model.ErasureProgress{Number: e.Number, Search: search})
 		}
 	}
 	return errors.Join(err, r.commitUpdates(ctx))
@@ -67,7 +66,7 @@ func checkStoredWindow(ctx context.Context, r *round, window model.TraceKey) err
 		return recovery.MatchLateSpans(ctx, request, set, window)
 	})
 	if found != nil && err == nil {
-		r.addWindow(found, window, model.MaxErasedWindowCount, true)
+		r.addWindow(found, window, r.getFreeCount(model.MaxErasedWindowCount), true)
 	}
 	return err
 }

@@ -251,7 +251,7 @@ func (r *erasureRun) checkFinalState() {
 	}
 	r.readStatus()
 	time.Sleep(2 * time.Second)
-	erasedCount := 0
+	var erasedSecrets []string
 	for _, w := range r.windows {
 		for _, read := range []func(*modelWindow) error{r.readWindow, r.readLateSpans, r.readBucket} {
 			waitUntil(progressTimeout, func() error {
@@ -262,11 +262,11 @@ func (r *erasureRun) checkFinalState() {
 			})
 		}
 		if !r.isUnknown[w.id] && r.mustBeErased(w, time.Now()) {
-			erasedCount++
 			for _, span := range w.spans {
-				r.requireAbsenceFromDisks(span.secret)
+				erasedSecrets = append(erasedSecrets, span.secret)
 			}
 		}
 	}
-	r.logger.Info("passed", "windows", len(r.windows), "erased", erasedCount, "erasures", len(r.erasures))
+	r.requireAbsenceFromDisks(erasedSecrets...)
+	r.logger.Info("passed", "windows", len(r.windows), "erased_spans", len(erasedSecrets), "erasures", len(r.erasures))
 }

@@ -180,13 +180,15 @@ func (c *cluster) checkErasureIsComplete() error {
 }
 
 // requireAbsenceFromDisks searches the members' synced files. It finds no value that compression has changed.
-func (c *cluster) requireAbsenceFromDisks(value string) {
+func (c *cluster) requireAbsenceFromDisks(values ...string) {
 	for _, s := range c.listMembers() {
 		synced := s.CloneSyncedFiles()
 		for _, file := range s.ListFiles() {
 			content, _ := host.ReadFile(synced, file.Path) // A file whose directory entry is unsynced is absent.
-			if bytes.Contains(content, []byte(value)) {
-				failRun("personal data: %s of %s has the value %q", file.Path, s.id, value)
+			for _, value := range values {
+				if bytes.Contains(content, []byte(value)) {
+					failRun("personal data: %s of %s has the value %q", file.Path, s.id, value)
+				}
 			}
 		}
 	}

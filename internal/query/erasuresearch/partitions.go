@@ -1,0 +1,130 @@
+package erasuresearch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/cluster/transport"
+	"flowdedup/internal/otlp/erasure"
+	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/notify"
+	"flowdedup/internal/query"
+	"flowdedup/internal/query/recovery"
+	"flowdedup/internal/stream"
+)
+
+// maxComparedCount bounds partitionChecker.compared. A forgotten window is read again, or counts as unchecked.
+const maxComparedCount = 1 << 18
+
+var checkMethod = transport.Method[checkRequest, []model.ErasureProgress]{
+	Name: "erasuresearch.CheckArrivals", Lane: transport.BulkLane, IsCancellable: true, ExtraHoldTime: checkTimeout,
+}
+
+// checkRequest selects the late spans of Partitions that arrived in Arrivals.
+type checkRequest struct {
+	Partitions []model.Partition
+	Arrivals   model.TimeRange
+	// CheckedTo has the progress of each erasure to check, by its number. The state of StateVersion has them.
+	CheckedTo    map[uint64]model.Time
+	StateVersion uint64
+}
+
+// partitionChecker serves checkMethod. It commits nothing, so a lost response costs only a repetition.
+type partitionChecker struct {
+	Config
+	mutex sync.Mutex
+	// compared has the number of the last erasure up to which the spans of a window are known not to match.
+	compared map[model.TraceKey]uint64
+}
+
+func (c *partitionChecker) getComparedNumber(window model.TraceKey) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.compared[window]
+}
+
+func (c *partitionChecker) setComparedNumber(window model.TraceKey, number uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.compared == nil || len(c.compared) >= maxComparedCount {
+		c.compared = map[model.TraceKey]uint64{}
+	}
+	c.compared[window] = number
+}
+
+func (c *partitionChecker) forgetWindows() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.compared = nil
+}
+
+func (c *partitionChecker) handleCheck(ctx context.Context, request *checkRequest) (*[]model.ErasureProgress, error) {
+	current, changed := c.View.WatchState()
+	for ; current.Version < request.StateVersion; current, changed = c.View.WatchState() {
+		if err := notify.Wait(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
+	r := newRound(c.Config, current, func(e *model.Erasure) bool {
+		_, isListed := request.CheckedTo[e.Number]
+		return isListed
+	})
+	err := r.Assembly.VisitLateSpans(ctx, request.Partitions, request.Arrivals, func(page assembly.LateSpans) error {
+		byWindow := map[model.TraceKey]assembly.LateSpans{}
+		for _, record := range page {
+			if r.set.MayMatchFilter(record.Window.Start) && !r.set.SelectsWindow(record.Window) {
+				byWindow[record.Window] = append(byWindow[record.Window], record)
+			}
+		}
+		checks, ctx := errgroup.WithContext(ctx)
+		checks.SetLimit(concurrentWindowCount)
+		// The oldest windows are released first.
+		for _, window := range slices.SortedFunc(maps.Keys(byWindow), model.TraceKey.Compare) {
+			checks.Go(func() error { return c.checkWindow(ctx, r, request, byWindow[window]) })
+		}
+		return checks.Wait()
+	})
+	return new(r.listUpdates()), err
+}
+
+// checkWindow checks late, which is of one window, and that window's own spans unless it has done so before.
+func (c *partitionChecker) checkWindow(
+	ctx context.Context, r *round, request *checkRequest, late assembly.LateSpans,
+) error {
+	window, lastNumber := late[0].Window, r.erasures[len(r.erasures)-1].Number
+	found, err := r.findErasure(ctx, func(ctx context.Context, request *query.Request, set *erasure.Set) (bool, error) {
+		return recovery.MatchLateRecords(ctx, request, set, late)
+	})
+	if found != nil && err == nil {
+		r.addWindow(found, window, r.getFreeCount(model.MaxErasedWindowCount), true)
+	}
+	comparedNumber := c.getComparedNumber(window)
+	if err != nil || comparedNumber >= lastNumber {
+		return err
+	}
+	found, err = r.findErasure(ctx, func(ctx context.Context, request *query.Request, set *erasure.Set) (bool, error) {
+		return recovery.MatchRecentWindow(ctx, request, set, window)
+	})
+	switch {
+	case errors.Is(err, stream.ErrReleased):
+		for _, e := range r.erasures {
+			isNeeded := e.Number > comparedNumber && late[len(late)-1].Arrival >= request.CheckedTo[e.Number]
+			if isNeeded && e.Search.UncheckedBefore <= window.Start && window.Start < e.Time {
+				r.addUpdate(model.ErasureProgress{Number: e.Number, Search: model.LateSearch{UncheckedBefore: window.Start + 1}})
+			}
+		}
+		return nil
+	case err == nil && found == nil:
+		c.setComparedNumber(window, lastNumber)
+	case err == nil: // Nothing can make up for a missing late match, so these leave room for those.
+		maxCount := r.getFreeCount(model.MaxErasedWindowCount/2) * len(request.Partitions) / r.current.Settings.PartitionCount
+		r.addWindow(found, window, maxCount, false)
+	}
+	return err
+}
