@@ -176,7 +176,9 @@ func (g *Group) readUnpinned(generation *uint32, read func(*Reader) error) error
 
 // NewReader returns the state machine's view of generation in source.
 func (g *Group) newReader(source pebble.Reader, generation uint32) *Reader {
-	return raftstore.NewStateReader(source, g.rowFiles, generation, g.getGate(), g.rows.RecoverRow)
+	reader := raftstore.NewStateReader(source, g.rowFiles, generation, g.getGate(), g.rows.RecoverRow)
+	raftstore.SetRowRead(reader, g.rows.ReadRow)
+	return reader
 }
 
 // RunWhileLeader calls lead each time this node has become leader and applied all entries of earlier

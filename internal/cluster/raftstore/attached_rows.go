@@ -88,7 +88,11 @@ func (r *Reader) VisitAttachedRows(keys [][]byte, visit func(index int, value []
 		missing[index] = nil
 		if readError == nil {
 			var value []byte
-			value, readError = values.ReadValue(location)
+			if r.readRow != nil {
+				value, readError = r.readRow(r.ctx, &values, keys[index], location)
+			} else {
+				value, readError = values.ReadValue(location)
+			}
 			if errors.Is(readError, ErrRowUnreadable) {
 				value, readError = r.recoverRow(r.ctx, keys[index], location, readError)
 			}

@@ -24,6 +24,8 @@ type Reader struct {
 	rowFiles   *RowFiles
 	generation uint32
 	recoverRow RowRecovery
+	// readRow, unless nil, replaces RowReader.ReadValue.
+	readRow RowRead
 	// hasMissingRow is set once VisitAttachedRows has not found a key or a value.
 	hasMissingRow bool
 	// gate, unless nil, makes scans and writes background work.

@@ -13,6 +13,9 @@ import (
 // RowRecovery returns the value of the attached row of key, whose read at location has failed with cause.
 type RowRecovery func(ctx context.Context, key, location []byte, cause error) ([]byte, error)
 
+// RowRead returns what values.ReadValue returns for location, which is that of the attached row of key.
+type RowRead func(ctx context.Context, values *RowReader, key, location []byte) ([]byte, error)
+
 // RowDeletions lists the attached rows that the commands of a state have given up.
 type RowDeletions struct {
 	// End is the last argument upper of Batch.DeleteAttachedRows, or nil.
@@ -36,6 +39,9 @@ func NewStateBatch(
 ) *Batch {
 	return &Batch{Reader: *NewStateReader(writes, files, generation, gate, recoverRow), writes: writes}
 }
+
+// SetRowRead makes a result of NewStateReader read its attached rows with read.
+func SetRowRead(reader *Reader, read RowRead) { reader.readRow = read }
 
 // GetSource returns the snapshot or the batch that reader reads.
 func GetSource(reader *Reader) pebble.Reader { return reader.source }

@@ -42,7 +42,12 @@ func (m *Machine) SetDiskError(err error) { m.world.applyChange(func() { m.diskE
 // AddBadSector makes the reads of the 4 KiB around offset in the file at filePath fail with EIO, until a rename
 // replaces it or RemoveBadSectors is called. The sector stays with a file that is renamed, also with its directory.
 func (m *Machine) AddBadSector(filePath string, offset int64) {
-	added := badSector{filePath, offset / sectorSize * sectorSize}
+	m.AddFaultySector(filePath, offset, 0, syscall.EIO)
+}
+
+// AddFaultySector is AddBadSector for reads that take delay and then fail with err, or succeed if err is nil.
+func (m *Machine) AddFaultySector(filePath string, offset int64, delay time.Duration, err error) {
+	added := badSector{filePath, offset / sectorSize * sectorSize, delay, err}
 	m.world.applyChange(func() { m.badSectors = append(m.badSectors, added) })
 }
 
@@ -225,6 +230,8 @@ const sectorSize = 4 << 10
 type badSector struct {
 	path   string
 	offset int64
+	delay  time.Duration
+	err    error
 }
 
 func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -260,24 +267,31 @@ type inputFile struct {
 	offset int64
 }
 
-func (f *inputFile) hasBadSector(offset int64, size int) bool {
+// readBadSector has the delay and the error of the first bad sector among size bytes at offset, if there is one.
+func (f *inputFile) readBadSector(offset int64, size int) error {
+	var found badSector
 	f.machine.world.mutex.Lock()
-	defer f.machine.world.mutex.Unlock()
-	return slices.ContainsFunc(f.machine.badSectors, func(sector badSector) bool {
+	index := slices.IndexFunc(f.machine.badSectors, func(sector badSector) bool {
 		return sector.path == f.path && offset < sector.offset+sectorSize && sector.offset < offset+int64(size)
 	})
+	if index >= 0 {
+		found = f.machine.badSectors[index]
+	}
+	f.machine.world.mutex.Unlock()
+	time.Sleep(found.delay)
+	return found.err
 }
 
 func (f *inputFile) ReadAt(destination []byte, offset int64) (int, error) {
-	if f.hasBadSector(offset, len(destination)) {
-		return 0, syscall.EIO
+	if err := f.readBadSector(offset, len(destination)); err != nil {
+		return 0, err
 	}
 	return f.File.ReadAt(destination, offset)
 }
 
 func (f *inputFile) Read(destination []byte) (int, error) {
-	if f.hasBadSector(f.offset, len(destination)) {
-		return 0, syscall.EIO
+	if err := f.readBadSector(f.offset, len(destination)); err != nil {
+		return 0, err
 	}
 	size, err := f.File.Read(destination)
 	f.offset += int64(size)

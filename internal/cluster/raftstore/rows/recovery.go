@@ -128,6 +128,12 @@ func (g *Group) WaitForRow(ctx context.Context, key, location []byte, cause erro
 
 // FetchRow asks this node and all replicas at once. It returns ErrRowLost if all have answered without the value.
 func (g *Group) FetchRow(ctx context.Context, digest raftstore.RowDigest, replicas []raftstore.Peer) ([]byte, error) {
+	return g.fetchRow(ctx, digest, replicas, true)
+}
+
+func (g *Group) fetchRow(
+	ctx context.Context, digest raftstore.RowDigest, replicas []raftstore.Peer, includesSelf bool,
+) ([]byte, error) {
 	s, request := g.service, &readRowRequest{Group: g.config.ID, Row: digest}
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -137,11 +143,14 @@ func (g *Group) FetchRow(ctx context.Context, digest raftstore.RowDigest, replic
 		response *readRowResponse
 		err      error
 	}
-	results, callCount := make(chan result, len(replicas)+1), 1
-	calls.Go(func() {
-		response, err := s.handleReadRow(ctx, request)
-		results <- result{response, err}
-	})
+	results, callCount := make(chan result, len(replicas)+1), 0
+	if includesSelf {
+		callCount++
+		calls.Go(func() {
+			response, err := s.handleReadRow(ctx, request)
+			results <- result{response, err}
+		})
+	}
 	for _, replica := range replicas {
 		if replica.Node != s.config.Node {
 			callCount++

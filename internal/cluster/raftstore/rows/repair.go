@@ -76,19 +76,22 @@ func (g *Group) queueRowRepair(key, location, value []byte) {
 
 // verifyRepairs reads the rows of repairs from the disk, and removes the readable ones from g.damage.
 func (g *Group) verifyRepairs(repairs []rowRepair) {
-	areReadable, uncachedNumber := true, uint64(0)
+	areReadable, areFast, uncachedNumber := true, true, uint64(0)
 	for _, repair := range repairs {
 		encoded, _ := g.GetRowLocation(repair.key) // ReadLocalRow reports the error.
 		if location, err := raftstore.DecodeRowLocation(encoded); err == nil && location.FileNumber != uncachedNumber {
 			uncachedNumber = location.FileNumber
 			g.files.DropCachedPages(uncachedNumber)
 		}
+		startTime := time.Now()
 		if _, err := g.ReadLocalRow(repair.key); err == nil || errors.Is(err, ErrRowDeleted) {
 			g.damage.removeKey(repair.key)
 		} else {
 			areReadable = false
 		}
+		areFast = areFast && !isSlowRead(startTime, int(repair.size))
 		g.service.queuedRepairBytes.Add(-repair.size)
 	}
 	g.repairBackoff.recordResult(areReadable)
+	g.slowReads.rewriteBackoff.recordResult(areFast)
 }

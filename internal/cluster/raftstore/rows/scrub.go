@@ -44,7 +44,8 @@ func (s *Service) scrubStore() {
 	}
 }
 
-// verifyRows reads every attached row, and repairs the damaged ones. It pins no file, so a row may disappear.
+// verifyRows reads every attached row, and repairs the damaged and slow ones.
+// It pins no file, so a row may disappear.
 func (g *Group) verifyRows(ctx context.Context, waitForRead func(size int)) {
 	var keys, locations [][]byte
 	prefix := raftstore.MakeGroupKey(raftstore.RowKeyTag, g.config.ID)
@@ -54,10 +55,14 @@ func (g *Group) verifyRows(ctx context.Context, waitForRead func(size int)) {
 		values := g.files.NewRowReader()
 		defer values.Close()
 		for index := 0; index < len(keys) && ctx.Err() == nil; index++ {
+			startTime := time.Now()
 			value, err := values.ReadValue(locations[index])
+			isSlow := isSlowRead(startTime, len(value))
 			waitForRead(len(value))
 			if err != nil {
 				g.repairRow(ctx, keys[index])
+			} else if isSlow {
+				g.rewriteSlowRows(keys[index : index+1])
 			}
 		}
 		keys, locations = nil, nil

@@ -90,6 +90,8 @@ type Group struct {
 	writtenRepairs *workqueue.Queue[rowRepair]
 	damage         damageSet
 	repairBackoff  repairBackoff
+	slowReads      slowReadState
+	slowRows       *workqueue.Queue[[]byte]
 	// rewriting is held while rows are moved out of files.
 	rewriting *semaphore.Weighted
 }
@@ -101,6 +103,7 @@ func (s *Service) AddGroup(config GroupConfig) *Group {
 	g.fileRemovals = workqueue.New(s.config.Workers, g.files.RemoveFiles)
 	g.discards = workqueue.New(s.config.Workers, g.discardRows)
 	g.writtenRepairs = workqueue.New(s.config.Workers, g.verifyRepairs)
+	g.slowRows = workqueue.New(s.config.Workers, g.rewriteSlowRows)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.groups = append(s.groups, g)
