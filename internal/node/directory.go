@@ -23,8 +23,6 @@ import (
 // identityRetryDelay is the time between attempts to raise the version in node.json.
 const identityRetryDelay = 5 * time.Second
 
-var errDamagedIdentity = errors.New("the identity file is damaged")
-
 // directoryIdentity is the content of node.json.
 type directoryIdentity struct {
 	// Version is the latest format version of which the directory may hold data.
@@ -48,15 +46,17 @@ func openDataDirectory(
 	}
 	path := getIdentityPath(disk, directory)
 	// Locking creates a file, and a directory that this build cannot read must stay unchanged.
-	if _, err := readIdentity(disk, path); errors.Is(err, errDamagedIdentity) {
+	getStoreID := loadStoreID
+	if _, err := readIdentity(disk, path); errors.Is(err, host.ErrDamagedFile) {
 		logger.Error("the node rejoins with a new store ID", "path", path, "error", err)
+		getStoreID = createStoreID
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if lock, err = disk.Lock(disk.PathJoin(directory, "LOCK")); err != nil {
 		return 0, nil, fmt.Errorf("cannot lock %s, which another node may be using: %w", directory, err)
 	}
-	if storeID, err = loadStoreID(disk, path, node); err != nil {
+	if storeID, err = getStoreID(disk, path, node); err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("%s: %w", path, err), lock.Close())
 	}
 	return storeID, lock, nil
@@ -68,7 +68,7 @@ func getIdentityPath(disk vfs.FS, directory string) string {
 
 // readIdentity returns the content of the identity file at path, unless it is damaged or of an unsupported version.
 func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err error) {
-	data, err := host.ReadFile(disk, path)
+	data, err := host.ReadFileOrDetectDamage(disk, path)
 	if err != nil {
 		return identity, err
 	}
@@ -80,9 +80,9 @@ func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err err
 	}
 	switch {
 	case err != nil:
-		err = fmt.Errorf("%w: %w", errDamagedIdentity, err)
+		err = fmt.Errorf("%w: %w", host.ErrDamagedFile, err)
 	case identity.Version == 0 || identity.Checksum != "" && identity.Checksum != identity.computeChecksum():
-		err = fmt.Errorf("%w: it has no version, or its checksum does not match", errDamagedIdentity)
+		err = fmt.Errorf("%w: it has no version, or its checksum does not match", host.ErrDamagedFile)
 	case identity.Version < model.OldestFormatVersion || identity.Version > model.LatestFormatVersion:
 		err = fmt.Errorf("the data directory has format version %d, but this build supports versions %d to %d",
 			identity.Version, model.OldestFormatVersion, model.LatestFormatVersion)
@@ -95,7 +95,7 @@ func readIdentity(disk vfs.FS, path string) (identity directoryIdentity, err err
 func loadStoreID(disk vfs.FS, path string, node model.NodeID) (uint64, error) {
 	identity, err := readIdentity(disk, path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedIdentity):
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, host.ErrDamagedFile):
 		return createStoreID(disk, path, node)
 	case err != nil:
 		return 0, err
@@ -127,9 +127,13 @@ func writeIdentity(disk vfs.FS, path string, identity directoryIdentity) error {
 }
 
 // raiseDirectoryVersion writes version to the identity file in directory, unless the file has at least that version.
-func raiseDirectoryVersion(disk vfs.FS, directory string, version model.FormatVersion) error {
+// It replaces a damaged file with the identity of process.
+func raiseDirectoryVersion(disk vfs.FS, directory string, process model.Process, version model.FormatVersion) error {
 	path := getIdentityPath(disk, directory)
 	identity, err := readIdentity(disk, path)
+	if errors.Is(err, host.ErrDamagedFile) {
+		identity, err = directoryIdentity{Node: process.Node, StoreID: process.StoreID}, nil
+	}
 	if err != nil || identity.Version >= version {
 		return err
 	}
@@ -144,7 +148,7 @@ func (n *Node) followFormatVersion(ctx context.Context) (err error) {
 		state, replaced := n.metadata.WatchState()
 		if state.FormatVersion <= stored {
 			err = notify.Wait(ctx, replaced)
-		} else if err = raiseDirectoryVersion(n.Host.Disk, n.Directory, state.FormatVersion); err == nil {
+		} else if err = raiseDirectoryVersion(n.Host.Disk, n.Directory, n.process, state.FormatVersion); err == nil {
 			stored = state.FormatVersion
 			if state.AllowsFormat(model.FormatVersion6) {
 				n.consensus.EnableFormatVersion6()

@@ -97,7 +97,7 @@ func TestIdentityWithAFlippedBitIsIntactOrReplaced(t *testing.T) {
 		disk := vfs.NewMem()
 		expected, err := loadStoreID(disk, "/node.json", "node")
 		require.NoError(t, err)
-		require.NoError(t, raiseDirectoryVersion(disk, "/", version))
+		require.NoError(t, raiseDirectoryVersion(disk, "/", model.Process{}, version))
 		data, err := host.ReadFile(disk, "/node.json")
 		require.NoError(t, err)
 		for bit := range 8 * len(data) {
@@ -112,4 +112,27 @@ func TestIdentityWithAFlippedBitIsIntactOrReplaced(t *testing.T) {
 			require.Equal(t, storeID == expected, slices.Equal(stored, damaged), "%s", damaged)
 		}
 	}
+}
+
+func TestUnreadableIdentityIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := simhost.NewWorld(1).GetMachine("node")
+		openDirectory := func() uint64 {
+			defer machine.Crash()
+			storeID, _, err := openDataDirectory(machine.Start().Disk, "/data", "node", slog.Default())
+			require.NoError(t, err)
+			return storeID
+		}
+		process := model.Process{Node: "node", StoreID: openDirectory()}
+		// A running node knows the content.
+		machine.AddBadSector("/data/node.json", 0)
+		require.NoError(t, raiseDirectoryVersion(machine.Start().Disk, "/data", process, model.LatestFormatVersion))
+		machine.Crash()
+		require.Equal(t, process.StoreID, openDirectory())
+
+		machine.AddBadSector("/data/node.json", 0)
+		replacement := openDirectory()
+		require.NotEqual(t, process.StoreID, replacement)
+		require.Equal(t, replacement, openDirectory())
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/cluster/bootstrap"
+	"flowdedup/internal/platform/host"
 )
 
 // RestoreDirectory is bootstrap.RestoreDirectory for a directory that this build reads and no node is using.
@@ -17,7 +18,7 @@ func RestoreDirectory(disk vfs.FS, directory, incarnation string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is not the data directory of a node: %w", directory, err)
 	}
-	if err != nil && !errors.Is(err, errDamagedIdentity) { // The node replaces a damaged file.
+	if err != nil && !errors.Is(err, host.ErrDamagedFile) { // The node replaces a damaged file.
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	lock, err := disk.Lock(disk.PathJoin(directory, "LOCK"))

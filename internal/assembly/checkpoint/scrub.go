@@ -66,6 +66,7 @@ func (s *Store) verifyPack(stored *pack, segments []*Segment, isUncached bool) {
 		return
 	}
 	stored.intactVersion = version
+	startTime := time.Now()
 	data := bufferpool.Get(int(stored.size+directAlignment-1) &^ (directAlignment - 1))
 	defer bufferpool.Put(data)
 	isReadable := isUncached && stored.readDirectly(data)
@@ -88,7 +89,7 @@ func (s *Store) verifyPack(stored *pack, segments []*Segment, isUncached bool) {
 		}
 		if err != nil {
 			stored.intactVersion = host.FileVersion{}
-			_ = s.handleReadError(segment, err)
+			_ = s.handleReadError(segment, err, startTime)
 		} else if segment.isUnreadable.Swap(false) {
 			s.restoreSyncedRange(segment)
 		}

@@ -63,7 +63,10 @@ func (s *Store) readSegments(ctx context.Context, queries []readQuery, targetSiz
 			var err error
 			if *data, err = segment.appendContent(*data); err == nil {
 				response.Segments = append(response.Segments, segment)
-			} else if err = s.handleReadError(segment, err); !errors.Is(err, errDamaged) && !errors.Is(err, ErrReleased) {
+				continue
+			}
+			err = s.handleReadError(segment, err, startTime)
+			if !errors.Is(err, errDamaged) && !errors.Is(err, ErrReleased) {
 				bufferpool.Put(*data)
 				return nil, err
 			}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -190,7 +191,7 @@ func (s *Store) CountRecords(partition model.Partition, log Log, timeRange model
 func (s *Store) ScanRecords(
 	cache *BlockCache, partition model.Partition, log Log, start Continuation, end model.Time, visit Visitor,
 ) (*Continuation, error) {
-	for start.Time < end {
+	for startTime := time.Now(); start.Time < end; {
 		segment, err := s.findNextSegment(partition, model.TimeRange{From: start.Time, To: end})
 		if segment == nil {
 			return nil, err
@@ -198,7 +199,7 @@ func (s *Store) ScanRecords(
 		read := func(blocks []block, buffer *[]byte) ([]byte, error) { return cache.readBlocks(segment, blocks, buffer) }
 		next, err := scanBlocks(segment.Blocks[log], read, start, end, visit)
 		if err != nil {
-			return nil, s.handleReadError(segment, err)
+			return nil, s.handleReadError(segment, err, startTime)
 		}
 		if next != nil {
 			return next, nil
@@ -227,10 +228,11 @@ func (s *Store) findNextSegment(partition model.Partition, timeRange model.TimeR
 }
 
 // handleReadError forgets segment if err shows that it is damaged, so that it is fetched or built again. Until a read
-// error has lasted, the segment only stops counting as synced. It returns the error for the reader.
-func (s *Store) handleReadError(segment *Segment, err error) error {
+// error has lasted, the segment only stops counting as synced. It returns the error for the reader, which has begun at
+// startTime.
+func (s *Store) handleReadError(segment *Segment, err error, startTime time.Time) error {
 	isMediaError := host.IsMediaError(err)
-	if isMediaError && s.readErrors.RecordError(s.config.Disk, s.config.Directory) == host.LastingError {
+	if isMediaError && s.readErrors.RecordError(s.config.Disk, s.config.Directory, startTime) == host.LastingError {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	s.mutex.Lock()

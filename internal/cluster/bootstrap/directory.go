@@ -19,8 +19,8 @@ const (
 	LocationFileName = "location"
 )
 
-// ErrDamagedFile means that a file of a Directory exists, but cannot be decoded.
-var ErrDamagedFile = errors.New("the file is damaged")
+// ErrDamagedFile means that a file of a Directory exists, but cannot be read or decoded.
+var ErrDamagedFile = host.ErrDamagedFile
 
 // Directory has the files that bind a data directory to its cluster. Each names the incarnation, so one may be damaged.
 type Directory struct {
@@ -40,9 +40,9 @@ func (c *Config) GetDirectory() Directory { return Directory{c.Host.Disk, c.Dire
 
 func (d Directory) getPath(name string) string { return d.Disk.PathJoin(d.Path, name) }
 
-// ReadStoredValue returns nil if the file name does not exist, and ErrDamagedFile if it cannot be decoded.
+// ReadStoredValue returns nil if the file name does not exist, and ErrDamagedFile if it cannot be read or decoded.
 func ReadStoredValue[Value any](d Directory, name string) (*Value, error) {
-	data, err := host.ReadFile(d.Disk, d.getPath(name))
+	data, err := host.ReadFileOrDetectDamage(d.Disk, d.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

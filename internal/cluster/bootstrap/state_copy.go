@@ -58,7 +58,7 @@ func (c *Config) GetStateCopyPath() string {
 // loadStateCopy ignores a file that is unreadable or from another cluster.
 func (n *Node) loadStateCopy() {
 	var stored stateCopy
-	data, err := host.ReadFile(n.config.Host.Disk, n.config.GetStateCopyPath())
+	data, err := host.ReadFileOrDetectDamage(n.config.Host.Disk, n.config.GetStateCopyPath())
 	if err == nil {
 		err = state.DecodeFile(data, &stored)
 	}

@@ -1,11 +1,8 @@
 package raftstore
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -13,27 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-
-	"flowdedup/test/knownissues"
 )
 
-// Pebble panics in one of its own goroutines, so the rewrite runs in a child process.
+// Pebble would panic in one of its own goroutines.
 func TestRewriteOfADamagedBlobFileIsReportedAsCorruption(t *testing.T) {
-	const directoryVariable = "FLOWDEDUP_TEST_STORE_DIRECTORY"
-	if directory := os.Getenv(directoryVariable); directory != "" {
-		synctest.Test(t, func(t *testing.T) { rewriteDamagedBlobFile(t, directory) })
-		return
-	}
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.cpu=1", "-test.timeout=1m")
-	command.Env = append(os.Environ(), directoryVariable+"="+t.TempDir())
-	output, err := command.CombinedOutput()
-	var failure error
-	if bytes.Contains(output, []byte("reportCorruption")) {
-		failure = errors.New("the process panicked in Pebble's reportCorruption, and wrote no corruption marker")
-	} else {
-		require.NoError(t, err, "%s", output)
-	}
-	knownissues.ExpectFailure(t, failure)
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) { rewriteDamagedBlobFile(t, directory) })
 }
 
 // rewriteDamagedBlobFile damages the only live value of a blob file, and lets the file become due for a rewrite.
@@ -62,5 +44,14 @@ func rewriteDamagedBlobFile(t *testing.T, directory string) {
 	compactStore()
 	time.Sleep(time.Second)
 	require.FileExists(t, s.getMarkerPath())
+	require.NoError(t, s.Close())
+
+	s = newDiskStore(directory)
+	_, err = s.openExisting()
+	require.NoError(t, err)
+	require.False(t, s.hasQuarantine)
+	value, err := (&Reader{source: s.database}).Get([]byte("x0"))
+	require.NoError(t, err)
+	require.Equal(t, make([]byte, valueSize), value)
 	require.NoError(t, s.Close())
 }

@@ -49,6 +49,7 @@ func (s *Store) buildOptions(fatal notify.Signal) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				_ = s.RecordFailure(errors.Join(pebble.ErrCorruption, info.Details))
 			},
+			BlobFileRewriteBegin: s.files.BeginBlobRewrite,
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 				s.logger.Warn("Raft store delays writes until a flush or compaction ends", "reason", info.Reason)
 			},

@@ -4,10 +4,13 @@ package host
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+var mediaErrors = []syscall.Errno{syscall.EIO, syscall.EBADMSG}
 
 // EnableDirectIO has an effect on Linux only.
 func EnableDirectIO(vfs.File) {}

@@ -2,6 +2,8 @@ package host
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -12,8 +14,8 @@ import (
 const (
 	// LastingErrorTime is how long reads must keep failing before their data counts as damaged.
 	LastingErrorTime = 20 * time.Second
-	// A series of errors counts at most one per errorSampleInterval, needs minLastingErrorCount, and ends after
-	// maxErrorGap without one.
+	// A series of errors counts at most one per errorSampleInterval, also for the time that a read takes to fail. It needs
+	// minLastingErrorCount, and ends if no failed read starts within maxErrorGap of its last error.
 	errorSampleInterval  = time.Second
 	minLastingErrorCount = 5
 	maxErrorGap          = 15 * time.Second
@@ -21,9 +23,12 @@ const (
 	writeProbeName = "write-probe"
 )
 
-// IsMediaError reports whether err is how the operating system reports a bad sector or a failed file system checksum.
+// ErrDamagedFile means that a file exists, but that its reads fail with a LastingError or its content is invalid.
+var ErrDamagedFile = errors.New("the file is damaged")
+
+// IsMediaError reports whether err is how the operating system reports a bad sector or a corrupt file system structure.
 func IsMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return err != nil && slices.ContainsFunc(mediaErrors, func(code syscall.Errno) bool { return errors.Is(err, code) })
 }
 
 // ReadErrorClass tells whether a repeated read may succeed.
@@ -43,30 +48,35 @@ const (
 type ReadErrorTracker struct {
 	mutex               sync.Mutex
 	firstTime, lastTime time.Time
-	count               int
-	isProbing           bool
-	class               ReadErrorClass
+	// gapStart is the end of the last probe, which may have waited behind the drive's retries.
+	gapStart  time.Time
+	count     int
+	isProbing bool
+	class     ReadErrorClass
 }
 
-// RecordError classifies a media error that a read has just returned. It may write a temporary file to directory.
-func (t *ReadErrorTracker) RecordError(disk vfs.FS, directory string) ReadErrorClass {
+// RecordError classifies the media error with which a read that began at startTime has just ended. It may write a
+// temporary file to directory.
+func (t *ReadErrorTracker) RecordError(disk vfs.FS, directory string, startTime time.Time) ReadErrorClass {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(t.lastTime) > maxErrorGap {
+	if !t.isProbing && startTime.Sub(t.gapStart) > maxErrorGap {
 		t.count, t.class = 0, TransientError
 	}
 	if t.isProbing || now.Sub(t.lastTime) < errorSampleInterval {
 		return t.class
 	}
+	sampleCount := max(1, int(min(now.Sub(startTime), now.Sub(t.lastTime))/errorSampleInterval))
 	t.isProbing, t.lastTime = true, now
 	t.mutex.Unlock()
 	err := probeWrites(disk, disk.PathJoin(directory, writeProbeName))
 	t.mutex.Lock()
+	t.gapStart = time.Now()
 	if t.isProbing = false; t.count == 0 {
 		t.firstTime = now
 	}
-	switch t.count++; {
+	switch t.count += sampleCount; {
 	case err != nil && !IsDiskFull(err):
 		t.count, t.class = 0, DiskError
 	case t.count >= minLastingErrorCount && now.Sub(t.firstTime) >= LastingErrorTime:
@@ -80,13 +90,27 @@ func (t *ReadErrorTracker) RecordError(disk vfs.FS, directory string) ReadErrorC
 // RepeatRead calls read until its error is no TransientError, and reports whether it is a LastingError.
 func (t *ReadErrorTracker) RepeatRead(disk vfs.FS, directory string, read func() error) (isLasting bool, err error) {
 	for ; ; time.Sleep(errorSampleInterval) {
+		startTime := time.Now()
 		if err = read(); !IsMediaError(err) {
 			return false, err
 		}
-		if class := t.RecordError(disk, directory); class != TransientError {
+		if class := t.RecordError(disk, directory, startTime); class != TransientError {
 			return class == LastingError, err
 		}
 	}
+}
+
+// ReadFileOrDetectDamage is ReadFile, but repeats a read that fails with a TransientError. It reports a LastingError as
+// ErrDamagedFile.
+func ReadFileOrDetectDamage(disk vfs.FS, path string) (data []byte, err error) {
+	isLasting, err := new(ReadErrorTracker).RepeatRead(disk, disk.PathDir(path), func() (err error) {
+		data, err = ReadFile(disk, path)
+		return err
+	})
+	if isLasting {
+		err = fmt.Errorf("%w: %w", ErrDamagedFile, err)
+	}
+	return data, err
 }
 
 func probeWrites(disk vfs.FS, path string) error {

@@ -280,18 +280,19 @@ type inputFile struct {
 
 func (s *Store) openFile(file File, options ...vfs.OpenOption) (inputFile, error) {
 	defer s.health.endOperation(s.health.beginOperation())
+	startTime := time.Now()
 	opened, err := s.disk.Open(s.getPath(file), options...)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: no %s file for %v", ErrMissing, file.Kind, file.Key)
 	}
-	return inputFile{store: s, key: file.Key, file: opened}, s.classifyReadError(err)
+	return inputFile{store: s, key: file.Key, file: opened}, s.classifyReadError(err, startTime)
 }
 
-func (s *Store) classifyReadError(err error) error {
+func (s *Store) classifyReadError(err error, startTime time.Time) error {
 	if !host.IsMediaError(err) {
 		return err
 	}
-	switch s.readErrors.RecordError(s.disk, s.directory) {
+	switch s.readErrors.RecordError(s.disk, s.directory, startTime) {
 	case host.TransientError:
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	case host.LastingError:
@@ -315,7 +316,7 @@ func (f inputFile) readAt(destination []byte, offset int64) error {
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: file of %v ends before offset %d", ErrMissing, f.key, offset+int64(len(destination)))
 	default:
-		return f.store.classifyReadError(err)
+		return f.store.classifyReadError(err, startTime)
 	}
 }
 

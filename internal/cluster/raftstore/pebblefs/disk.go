@@ -1,7 +1,6 @@
 package pebblefs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -18,7 +17,7 @@ import (
 )
 
 // Disk is the vfs.FS of the database in one directory. It reports the errors on which Pebble would panic: a failed
-// write of the write-ahead log, a missing blob file, and its corrupt footer.
+// write of the write-ahead log, and a missing or corrupt blob file.
 type Disk struct {
 	vfs.FS
 	directory string
@@ -29,6 +28,8 @@ type Disk struct {
 	readErrors    host.ReadErrorTracker
 	walMirrors    walMirrors
 	withheldError atomic.Pointer[error]
+	// rewrittenBlobPath is the input of the latest rewrite.
+	rewrittenBlobPath atomic.Pointer[string]
 }
 
 // New returns the file system for the database in directory. recordFailure must keep the first cause that is not nil,
@@ -63,6 +64,11 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	// A marker names a new MANIFEST, whose directory entry Pebble has not synced. A power loss could keep only the marker.
 	if strings.HasPrefix(d.PathBase(name), "marker.manifest.") {
 		if err := host.SyncDirectory(d.FS, d.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	if category == blobRewriteCategory {
+		if err := d.checkBlobRewrite(); err != nil {
 			return nil, err
 		}
 	}
@@ -121,30 +127,30 @@ func (d *Disk) OpenDir(name string) (vfs.File, error) {
 
 // Open implements vfs.FS.
 func (d *Disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasSuffix(name, ".blob") {
-		if err := d.checkBlobFooter(name); IsCorruption(err) {
-			return nil, d.reportCorruption(err)
+	file, err := repeatRead(d, func() (vfs.File, error) { return d.FS.Open(name, options...) })
+	guard, isBlobFile := readGuard{File: file, disk: d, name: name}, strings.HasSuffix(name, ".blob")
+	if err == nil && isBlobFile {
+		if guard.blobFileSize, err = checkBlobFooter(guard); err != nil {
+			_ = file.Close() // The file is read-only.
 		}
 	}
-	file, err := d.FS.Open(name, options...)
-	if err != nil {
+	switch {
+	case err == nil:
+		return guard, nil
+	case isBlobFile && (IsCorruption(err) || errors.Is(err, fs.ErrNotExist)):
+		return nil, d.reportCorruption(err)
+	default:
 		return nil, err
 	}
-	return readGuard{File: file, disk: d, name: name}, nil
 }
 
-func (d *Disk) checkBlobFooter(name string) error {
-	file, err := d.FS.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(pebble.ErrCorruption, err)
-	} else if err != nil {
-		return err
-	}
+func checkBlobFooter(file vfs.File) (fileSize int64, err error) {
 	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	if err != nil {
+		return 0, err
 	}
-	return cmp.Or(err, file.Close())
+	_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	return readable.Size(), err
 }
 
 // Unwrap implements vfs.FS.

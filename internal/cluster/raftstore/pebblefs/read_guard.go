@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"flowdedup/internal/platform/host"
@@ -26,18 +27,33 @@ type readGuard struct {
 	vfs.File
 	disk *Disk
 	name string
+	// blobFileSize is zero for other files.
+	blobFileSize int64
 }
 
 func (f readGuard) ReadAt(destination []byte, offset int64) (int, error) {
-	size, err := f.repeatRead(func() (int, error) { return f.File.ReadAt(destination, offset) })
+	size, err := repeatRead(f.disk, func() (int, error) { return f.File.ReadAt(destination, offset) })
 	if errors.Is(err, io.EOF) && size < len(destination) && IsTableFile(f.name) {
 		err = f.disk.reportCorruption(fmt.Errorf("%s ends before offset %d", f.name, offset+int64(len(destination))))
+	}
+	if err == nil && f.blobFileSize > offset+int64(size) {
+		err = f.verifyBlobBlock(destination, offset)
 	}
 	return size, err
 }
 
+// verifyBlobBlock reports damage before a rewrite panics on it, which checkBlobRewrite cannot prevent without intact
+// parity. Apart from the footer, Pebble reads a blob file in whole blocks.
+func (f readGuard) verifyBlobBlock(content []byte, offset int64) error {
+	handle := block.Handle{Offset: uint64(offset), Length: uint64(len(content) - block.TrailerLen)}
+	if err := block.ValidateChecksum(block.ChecksumTypeCRC32c, content, handle); err != nil {
+		return f.disk.reportCorruption(fmt.Errorf("%s: %w", f.name, err))
+	}
+	return nil
+}
+
 func (f readGuard) Read(destination []byte) (int, error) {
-	return f.repeatRead(func() (int, error) {
+	return repeatRead(f.disk, func() (int, error) {
 		size, err := f.File.Read(destination)
 		if size > 0 && host.IsMediaError(err) {
 			err = nil // The next call starts at the bad sector.
@@ -46,15 +62,15 @@ func (f readGuard) Read(destination []byte) (int, error) {
 	})
 }
 
-func (f readGuard) repeatRead(read func() (int, error)) (size int, err error) {
-	isLasting, err := f.disk.readErrors.RepeatRead(f.disk.FS, f.disk.getProbeDirectory(), func() (err error) {
-		size, err = read()
+func repeatRead[Result any](d *Disk, read func() (Result, error)) (result Result, err error) {
+	isLasting, err := d.readErrors.RepeatRead(d.FS, d.getProbeDirectory(), func() (err error) {
+		result, err = read()
 		return err
 	})
 	if isLasting {
-		err = f.disk.reportCorruption(err)
+		err = d.reportCorruption(err)
 	}
-	return size, err
+	return result, err
 }
 
 // reportCorruption fails the store. The result does not wrap cause, or Pebble would recognize it and might panic.

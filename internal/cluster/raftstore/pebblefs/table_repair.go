@@ -19,6 +19,8 @@ type stripeReader struct {
 	// parityFile is nil if it cannot be opened.
 	file, parityFile vfs.File
 	size             int64
+	// repairedStripes has the content of the damaged stripes by offset, so that a bad sector is read only once.
+	repairedStripes map[int64][]byte
 }
 
 // tableStripe is a part of a table or blob file. record is nil unless it is intact.
@@ -32,7 +34,7 @@ func (d *Disk) openStripes(tablePath string) (*stripeReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &stripeReader{size: info.Size()}
+	reader := &stripeReader{size: info.Size(), repairedStripes: map[int64][]byte{}}
 	if reader.file, err = d.FS.Open(tablePath); err != nil {
 		return nil, err
 	}
@@ -91,11 +93,16 @@ func (r *stripeReader) copyRepaired(output io.Writer) (damagedSectorCount int, e
 	buffer := make([]byte, min(r.size, parity.StripeSize))
 	for stripe := range r.listStripes {
 		data, count := buffer[:stripe.size], 0
-		if stripe.record == nil {
+		switch repaired := r.repairedStripes[stripe.offset]; {
+		case repaired != nil:
+			data = repaired
+		case stripe.record == nil:
 			_, err = r.file.ReadAt(data, stripe.offset)
-		} else {
+		default:
 			ReadSkippingBadSectors(r.file, data, stripe.offset)
-			count, err = parity.RepairStripe(data, stripe.record)
+			if count, err = parity.RepairStripe(data, stripe.record); count > 0 {
+				r.repairedStripes[stripe.offset] = slices.Clone(data)
+			}
 		}
 		damagedSectorCount += count
 		if err == nil {

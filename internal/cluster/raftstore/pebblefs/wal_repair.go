@@ -68,7 +68,7 @@ func (d *Disk) repairWALFile(path string, fileNumber uint64) error {
 	if isLasting {
 		content, err = d.readIntactSectors(path)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && (!isLasting || !host.IsMediaError(err)) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	merged := mergeIntactChunks(content, mirror, uint32(fileNumber))
