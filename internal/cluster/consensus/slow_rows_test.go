@@ -2,7 +2,7 @@ package consensus_test
 
 import (
 	"context"
-	"fmt"
+	"maps"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -28,7 +28,7 @@ func (f *fixture) readAllRows(node *consensustest.Node, timeout time.Duration) {
 		return reader.VisitAttachedRows(keys, func(index int, value []byte) { values[string(keys[index])] = string(value) })
 	}))
 	require.NoError(f.t, ctx.Err())
-	require.True(f.t, fmt.Sprint(f.attachedRows) == fmt.Sprint(values), "the rows differ")
+	require.True(f.t, maps.Equal(f.attachedRows, values), "the rows differ")
 }
 
 func TestSlowRowsAreBypassedAndRewritten(t *testing.T) {
