@@ -80,6 +80,7 @@ func (o *options) applyDefaults() {
 
 func (o *options) runBenchmark(ctx context.Context) error {
 	o.applyDefaults()
+	fmt.Println("seed", o.Load.Seed)
 	if err := o.Credentials.LoadCredentials(&o.Load); err != nil {
 		return err
 	}
@@ -111,6 +112,8 @@ func (o *options) runBenchmark(ctx context.Context) error {
 	result.printText()
 	if err = cmp.Or(errors.Join(err, meter.err, samples.Close()), o.checkResult(&result)); err == nil {
 		fmt.Printf("%.0f spans per server CPU-second\n", result.Measurement.SpansPerCPUSecond)
+	} else {
+		err = fmt.Errorf("seed %d: %w", o.Load.Seed, err)
 	}
 	if o.JSONFile != "" {
 		err = errors.Join(err, result.writeJSON(o.JSONFile, err))

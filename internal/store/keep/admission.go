@@ -21,6 +21,8 @@ import (
 
 const (
 	matchRoundTimeout = 30 * time.Second
+	// maxWaitAfterBucket leaves time for another round, which can have further matches of the same bucket.
+	maxWaitAfterBucket = state.MaxWindowPlusLag - matchRoundTimeout
 	// matchGrowthFactor is the most by which a batch exceeds the previous one, from which its duration is estimated.
 	matchGrowthFactor = 8
 	maxBatchSize      = 4096
@@ -44,11 +46,16 @@ func RunAdmission(
 		if err != nil {
 			return err
 		}
-		// The round leaves time for the next one, which can have further matches of the same bucket.
-		latestEnd := view.GetState().Settings.GetBucket(oldest).To.Add(state.MaxWindowPlusLag - matchRoundTimeout)
+		settings := view.GetState().Settings
+		bucketEnd := settings.GetBucket(oldest).To
+		latestEnd := bucketEnd.Add(maxWaitAfterBucket)
 		current := round{shard: shard, view: view, getHeadroom: getHeadroom, before: linkCursor, remaining: matchRoundTimeout}
 		err = current.admitMatches(ctx, time.Now().Add(max(latestEnd.Sub(view.GetTime()), matchRoundTimeout)))
 		if errors.Is(err, context.DeadlineExceeded) {
+			if current.remaining > 0 {
+				// The round has waited for other work, and the matches of later buckets can wait longer.
+				linkCursor = min(linkCursor, max(bucketEnd, settings.GetBucket(view.GetTime().Add(-maxWaitAfterBucket)).From))
+			}
 			logger.Warn("matches of keep rules count as over the limit because storing is behind", "before", linkCursor)
 		}
 		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errPaused) {

@@ -184,8 +184,8 @@ func TestMatchesCountAsOverTheLimitWhileStoringThemIsBehind(t *testing.T) {
 		f.waitUntilIdle()
 		counts := f.getRuleCounts(0)
 		require.EqualValues(t, 90, counts.Matched)
-		// The first match is kept, and those that no round has rejected when its fetch returns.
-		require.InDelta(t, 21, counts.Kept, 3)
+		// The first match is kept, and those whose buckets were not near their deadline in the last round.
+		require.InDelta(t, 41, counts.Kept, 3)
 		require.Len(t, f.readKeptGroups("0"), int(counts.Kept))
 	})
 }

@@ -20,13 +20,19 @@ func (v *verifier) checkArchivedLinks(ctx context.Context, archive *apiArchive, 
 	deadline := time.Now().Add(v.config.ArchivedLinkTimeout)
 	for _, bucket := range v.listBuckets() {
 		err := retryUntil(ctx, time.Until(deadline), func() error {
-			if bucket.startMs < v.retainedFromMs || v.findLackingGroup(bucket, archive, outcomes) == nil {
+			if bucket.startMs < v.retainedFromMs || v.findLackingGroup(bucket, archive, outcomes, math.MaxInt64) == nil {
 				return nil
 			}
+			readMs, _ := v.history.EstimateClusterTime()
 			if err := v.readUnlessExpired(ctx, bucket, math.MaxInt); err != nil || bucket.startMs < v.retainedFromMs {
 				return err
 			}
-			return v.findLackingGroup(bucket, archive, outcomes)
+			dueMs := readMs - clockToleranceMs - MaxArchivedLinkDelay.Milliseconds()
+			if err := v.findLackingGroup(bucket, archive, outcomes, dueMs); err != nil && v.config.Deadline > 0 {
+				v.violations.addViolation(RuleArchive, "%v, %s after its link", err, MaxArchivedLinkDelay)
+				return nil
+			}
+			return v.findLackingGroup(bucket, archive, outcomes, math.MaxInt64)
 		})
 		if err != nil && !errors.Is(err, context.Canceled) {
 			v.violations.addViolation(RuleArchive, "%v", err)
@@ -41,11 +47,16 @@ func (v *verifier) checkArchivedLinks(ctx context.Context, archive *apiArchive, 
 	}
 }
 
-// findLackingGroup returns an error that names a group of bucket without one of its archived targets.
-func (v *verifier) findLackingGroup(bucket *observedBucket, archive *apiArchive, outcomes outcomeTable) error {
+// findLackingGroup returns an error that names a group of bucket without one of its archived targets. It
+// considers a link if its source's window had closed and its record was stored by dueMs.
+func (v *verifier) findLackingGroup(
+	bucket *observedBucket, archive *apiArchive, outcomes outcomeTable, dueMs int64,
+) error {
 	for _, record := range bucket.records {
 		for _, target := range v.listArchivedTargets(record, archive, outcomes) {
-			if findMember(record.members, target) < 0 {
+			source := outcomes[v.workload.GetLinkGroup(target).Source]
+			linkMs := max(record.storedAtMs, source.firstOpening.Max+v.timing.window)
+			if linkMs <= dueMs && findMember(record.members, target) < 0 {
 				return fmt.Errorf("%s lacks the archived link target %s, which opened at %s", record.recordHeader,
 					v.getTraceID(target), formatTime(outcomes[target].firstOpening.Max))
 			}

@@ -37,7 +37,7 @@
 //     its group, so the run must stay within the budget of lookups.
 //   - keep: With --keep-rules, which adds two rules for the run and needs the admin right and one client machine: the
 //     counts are exact, each match within the limit is listed once, and P2 and P4 hold for it. Fewer may be kept only
-//     behind a bucket that is unsealed after half of --deadline.
+//     in a bucket that is unsealed after half of --deadline.
 //
 // Through agents, each further attempt in flowdedup-attempts has an unknown outcome, and a capture's card number may be
 // masked if masking is on. Generated groups have at most 129 traces, and generated traces have no shared span

@@ -138,12 +138,9 @@ func (v *verifier) checkRuleCounts(rule *keepRule) {
 	}
 }
 
-// hasWaitedNearDeadline reports whether a match that opened at startMs can have waited for a quarter of the deadline,
-// while its bucket or an earlier one was unsealed after half of it.
+// hasWaitedNearDeadline reports whether a match that opened at startMs can have waited until its own bucket had used
+// half of the deadline.
 func (v *verifier) hasWaitedNearDeadline(startMs int64) bool {
-	deadlineMs := v.config.Deadline.Milliseconds()
-	return slices.ContainsFunc(v.listBuckets(), func(bucket *observedBucket) bool {
-		return bucket.startMs <= startMs &&
-			bucket.sealedMs >= max(bucket.startMs+v.timing.bucket+deadlineMs/2, startMs+deadlineMs/4)
-	})
+	bucket := v.buckets[v.timing.getBucketStart(startMs)]
+	return bucket != nil && bucket.sealedMs >= bucket.startMs+v.timing.bucket+v.config.Deadline.Milliseconds()/2
 }
