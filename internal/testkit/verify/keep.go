@@ -64,7 +64,7 @@ func hasText(span resolvedSpan, key, prefix string) bool {
 func newKeepRules(load loadgen.Config) []*keepRule {
 	unlimited := &keepRule{request: ruleRequest{
 		Name: fmt.Sprintf("gen-%d-all", load.Seed), MaxPerSecond: 1_000_000,
-		Where: `{ kind = server && span.user.id =~ "usr_0.*" || status = error && duration > 2ms }`,
+		Where: `{ kind = server && span.user.id =~ "usr_0.*" || (status = error && duration > 2ms) }`,
 	}}
 	unlimited.isMatch = func(span resolvedSpan) bool {
 		return span.Kind() == ptrace.SpanKindServer && hasText(span, "user.id", "usr_0") ||
