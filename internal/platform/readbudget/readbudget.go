@@ -31,7 +31,7 @@ const (
 	maxCapacityWait = 2 * time.Second
 	// maxDebt suffices for a download with a group of the default size limit.
 	maxDebt = 48 << 20
-	// waitReportInterval is the time between the calls of the argument of MarkStreaming.
+	// waitReportInterval limits the time between the calls of the argument of MarkStreaming.
 	waitReportInterval = time.Second
 )
 
@@ -159,13 +159,13 @@ func (a *Account) waitForMemory(ctx context.Context, size int64, allowsOverdraft
 		if ticks == nil {
 			ticks = time.Tick(waitReportInterval)
 		}
+		if reportWait := a.reportWait.Load(); reportWait != nil {
+			(*reportWait)()
+		}
 		a.pool.waitingCount.Add(1)
 		select {
 		case <-released:
 		case <-ticks:
-			if reportWait := a.reportWait.Load(); reportWait != nil {
-				(*reportWait)()
-			}
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

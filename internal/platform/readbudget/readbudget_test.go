@@ -53,7 +53,7 @@ func TestStreamingReadsAreNeverAbortedWhileOthersAreRefused(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				timer := time.AfterFunc(readTimeout, cancel)
 				defer timer.Stop()
-				if account.Reserve(ctx, scanSize) != nil {
+				if account.Reserve(ctx, scanSize) != nil || !timer.Reset(readTimeout) {
 					refusedCount.Add(1)
 					return
 				}
