@@ -374,6 +374,48 @@ func TestUploadThatMakesProgressHasNoDeadline(t *testing.T) {
 	}
 }
 
+// limitedDisk reports availableSize, unless that is zero.
+type limitedDisk struct {
+	vfs.FS
+	availableSize atomic.Uint64
+}
+
+func (d *limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.availableSize.Load(), TotalBytes: d.availableSize.Load()}, nil
+}
+
+func TestOneFillingDiskCostsTheArchiveNoPeriod(t *testing.T) {
+	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
+		c.StopNodes()
+		disk := &limitedDisk{FS: c.Hosts[0].Disk}
+		c.Hosts[0].Disk = disk
+		c.StartNodes()
+		c.WaitUntilReady()
+		const storedSize = 48 << 20
+		source, payload := rand.NewChaCha8([32]byte{}), make([]byte, storedSize/16)
+		for index := range 16 {
+			_, _ = source.Read(payload)
+			c.SendSpans(harness.Span{Trace: c.newTraceID(), Name: fmt.Sprint(index), Attributes: map[string]any{"key": payload}})
+		}
+		c.waitForRelease(c.sendRepeat())
+		time.Sleep(time.Minute)
+		disk.availableSize.Store(uint64(c.getStatus().Nodes[0].StoreBytes) * 2 / 3)
+		c.setFault(archiveFault{rejectsWrites: true})
+		waiting := c.sendRepeat()
+		c.waitUntil("the first node releases its logs", 7, func() bool {
+			return !slices.ContainsFunc(c.Machines[0].ListFiles(), func(file simhost.File) bool {
+				return strings.HasSuffix(file.Path, ".log") && strings.Contains(file.Path, "streams")
+			})
+		})
+		require.NoError(t, c.readTrace(waiting))
+		c.setFault(archiveFault{})
+		c.waitForRelease(waiting)
+		require.NoError(t, c.readTrace(waiting))
+		require.Empty(t, c.getStatus().Archive.Missed)
+		require.Equal(t, api.HealthOK, c.getStatus().Health, c.describeProblems())
+	})
+}
+
 func TestStopOfTheClusterAddsNoObjectsAndMissesNothing(t *testing.T) {
 	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
 		before := c.sendRepeat()
@@ -421,8 +463,11 @@ func TestRestoredClusterTakesNoOtherUploadsForItsOwn(t *testing.T) {
 		c.WaitUntilReady()
 		second := c.sendRepeat()
 		c.waitForRelease(second)
+		c.setFault(archiveFault{rejectsWrites: true})
 		third := c.sendRepeat()
 		newer := c.takeBackup()
+		c.setFault(archiveFault{})
+		time.Sleep(2 * archivePeriod)
 
 		c.restoreBackup(older, "restored")
 		c.waitForRelease(c.sendRepeat())

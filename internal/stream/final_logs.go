@@ -23,7 +23,7 @@ func ListStreams(current *state.State, first, last model.Epoch) (streams []*stat
 func (s *Service) ListFinalExtents(id model.StreamID, first, last model.Epoch) ([]state.Extent, error) {
 	extents, isFinal := s.replicas.getFinalExtents(id, first, last)
 	switch {
-	case first < s.config.Catalog.GetState().GetBodyWatermark():
+	case first < s.config.Catalog.GetState().GetLogWatermark(s.config.Process.Node):
 		return nil, ErrReleased
 	case !isFinal:
 		return nil, fmt.Errorf("node knows no final extents of stream %d through epoch %d", id, last)

@@ -61,7 +61,7 @@ func (s *Service) releaseUnlessRetained(file epochlog.File) error {
 func (s *Service) isFileRetained(state *state.State, file epochlog.File) bool {
 	watermark := state.GetIndexWatermark()
 	if file.Kind == epochlog.LogFile {
-		watermark = state.GetBodyWatermark()
+		watermark = state.GetLogWatermark(s.config.Process.Node)
 	} else if file.Kind != epochlog.IndexFile {
 		return true
 	}

@@ -35,6 +35,8 @@ type S3Server struct {
 	// Delay, a time.Duration, precedes each request. IsFailing answers each with 503.
 	Delay     atomic.Int64
 	IsFailing atomic.Bool
+	// Intercept, unless nil, reports whether it has answered a request itself.
+	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// Endpoint is the URL of the proxy.
 	Endpoint string
 	// Client bypasses the proxy.
@@ -112,7 +114,9 @@ func (s *S3Server) startProxy(address string) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		proxy.ServeHTTP(writer, request)
+		if intercept := s.Intercept.Load(); intercept == nil || !(*intercept)(writer, request) {
+			proxy.ServeHTTP(writer, request)
+		}
 	}))
 	s.t.Cleanup(server.Close)
 	s.Endpoint = server.URL

@@ -11,8 +11,13 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// maxArchiveDelay is the number of periods for which the archive can delay the release of logs.
-const maxArchiveDelay = 5
+const (
+	// maxArchiveDelay is the number of periods for which the archive can delay the release of logs.
+	maxArchiveDelay = 5
+	// maxReleasingDiskPercent is the usage up to which state.Archive.ReleasingNode keeps the indexes of the waiting
+	// periods. A node refuses requests from 80% on.
+	maxReleasingDiskPercent = 75
+)
 
 // lookbackSample is State.GetLookbackStart at one moment.
 type lookbackSample struct {
@@ -171,15 +176,15 @@ func getArchiveStart(current *state.State) model.Time {
 	return current.GetArchivePeriod(start - 1).To
 }
 
-// advanceArchive gives up the periods that have delayed their release for too long, or at all if a disk is filling.
+// advanceArchive gives up the periods that have delayed their release for too long, or at all if disks are filling.
 func (c *Controller) advanceArchive(current *state.State, archive *state.Archive, now time.Duration) {
 	period := current.GetArchivePeriod(archive.Cursor)
 	deadline := c.getDelayedLookbackStart(current, now, maxArchiveDelay*period.To.Sub(period.From))
 	var statuses []*state.ArchiveStatus
-	for id, node := range c.nodes {
-		if current.IsLive(id) && node.status.DiskUsagePercent > diskLowWatermarkPercent {
-			deadline = current.GetLookbackStart()
-		}
+	if !c.relieveFillingDisks(current, archive) {
+		deadline = current.GetLookbackStart()
+	}
+	for _, node := range c.nodes {
 		if status := node.status.Archive; status != nil && status.URL == archive.URL && status.WriterID == archive.WriterID {
 			statuses = append(statuses, status)
 		}
@@ -197,6 +202,26 @@ func (c *Controller) advanceArchive(current *state.State, archive *state.Archive
 			return
 		}
 	}
+}
+
+// relieveFillingDisks reports whether the archive may delay the release of logs. A single node whose disk is filling
+// releases its own copies, because each log has another holder.
+func (c *Controller) relieveFillingDisks(current *state.State, archive *state.Archive) bool {
+	var filling []model.NodeID
+	for id, node := range c.nodes {
+		if current.IsLive(id) && node.status.DiskUsagePercent > diskLowWatermarkPercent {
+			filling = append(filling, id)
+		}
+	}
+	if len(filling) == 0 || current.GetLookbackStart() <= archive.Cursor {
+		return true
+	}
+	if len(filling) > 1 || filling[0] != archive.ReleasingNode && archive.ReleasedTo > archive.Cursor ||
+		c.nodes[filling[0]].status.DiskUsagePercent > maxReleasingDiskPercent || !current.AllowsFormat(model.FormatVersion7) {
+		return false
+	}
+	archive.ReleasingNode, archive.ReleasedTo = filling[0], current.GetLookbackStart()
+	return true
 }
 
 // addCompletePeriod advances archive.Cursor over period, which status reports.

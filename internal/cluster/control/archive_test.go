@@ -122,3 +122,18 @@ func TestArchiveRetentionIsTheLongestThatAnyMemberLastReported(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFillingDiskReleasesOnlyItsOwnLogs(t *testing.T) {
+	f := newArchiveFixture()
+	f.current.FormatVersion, f.nodes["b"].status.DiskUsagePercent = model.FormatVersion7, maxReleasingDiskPercent
+	require.Empty(t, f.runStep(time.Minute, archiveOrigin+7*minute).Missed)
+	require.Equal(t, f.current.Settings.GetEpoch(archiveOrigin), f.current.GetLogWatermark("a"))
+	require.Equal(t, f.current.Settings.GetEpoch(archiveOrigin+2*minute), f.current.GetLogWatermark("b"))
+
+	f.nodes["a"].status.DiskUsagePercent, f.nodes["b"].status.DiskUsagePercent = diskLowWatermarkPercent+1, 0
+	require.Equal(t, []model.TimeRange{{From: archiveOrigin, To: archiveOrigin + 2*minute}},
+		f.runStep(time.Second, archiveOrigin+7*minute).Missed, "the other copy is released")
+	f.nodes["a"].status.DiskUsagePercent = maxReleasingDiskPercent + 1
+	require.Equal(t, []model.TimeRange{{From: archiveOrigin, To: archiveOrigin + 3*minute}},
+		f.runStep(time.Second, archiveOrigin+8*minute).Missed)
+}

@@ -36,6 +36,10 @@ type Archive struct {
 	IncarnationID, WriterID, PreviousWriterID uint64 `cbor:",omitempty"`
 	// WriterPeriods has the periods before Cursor whose objects have a writer ID other than zero.
 	WriterPeriods map[uint64][]model.TimeRange `cbor:",omitempty"`
+	// ReleasingNode has lacked the disk space to wait for Cursor, and releases its logs before ReleasedTo. Their other
+	// holders upload them. It needs model.FormatVersion7.
+	ReleasingNode model.NodeID `cbor:",omitempty"`
+	ReleasedTo    model.Time   `cbor:",omitempty"`
 	// DeletedBefore is the time before which no period is known to have an object. It trails From.
 	DeletedBefore model.Time `cbor:",omitempty"`
 	// FormerURLs lists the archives that the cluster has replaced. It neither reads nor deletes their objects.
@@ -141,6 +145,22 @@ func (s *State) GetArchiveWatermark() model.Time {
 		return math.MaxInt64
 	}
 	return s.Archive.Cursor
+}
+
+// GetReplicationWatermark returns the oldest epoch whose logs every holder keeps, and repairs.
+func (s *State) GetReplicationWatermark() model.Epoch {
+	if s.Archive == nil || s.Archive.ReleasedTo == 0 {
+		return s.GetBodyWatermark()
+	}
+	return max(s.GetBodyWatermark(), s.Settings.GetEpoch(s.Archive.ReleasedTo))
+}
+
+// GetLogWatermark returns the oldest epoch whose logs node keeps.
+func (s *State) GetLogWatermark(node model.NodeID) model.Epoch {
+	if s.Archive != nil && s.Archive.ReleasingNode == node {
+		return s.GetReplicationWatermark()
+	}
+	return s.GetBodyWatermark()
 }
 
 // GetLookbackStart returns the oldest arrival time whose requests a materializer can still need.
