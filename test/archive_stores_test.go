@@ -20,7 +20,7 @@ import (
 	"flowdedup/test/harness"
 )
 
-// storeFault is a fault of a real store. startFault gets the start of the names of some objects, and returns the repair.
+// storeFault is a fault of a real store. startFault gets the prefix of some objects, and returns the repair.
 type storeFault struct {
 	// expectedProblem is in the status during the fault.
 	expectedProblem string
@@ -30,7 +30,8 @@ type storeFault struct {
 // linkToRepeat sends a new flow with a link to repeat.
 func linkToRepeat(c *harness.Cluster, number int, repeat []harness.Span) {
 	c.GetLiveNode().SendSpans(harness.Span{
-		Trace: harness.NewTraceID(5000 + number), Name: fmt.Sprint("settle ", number), Links: []model.TraceID{repeat[0].Trace},
+		Trace: harness.NewTraceID(5000 + number), Name: fmt.Sprint("settle ", number),
+		Links: []model.TraceID{repeat[0].Trace},
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -75,13 +76,34 @@ func (s *Service) updateAccess(ctx context.Context, current *state.State) error 
 	return err
 }
 
-// checkMount returns an error if readErr shows that the directory with the last period's objects is absent. Once a
-// period is missed because no node has that directory, it may have been deleted, and uploads create it again.
-func checkMount(current *state.State, readErr error) error {
-	periods := listProbePeriods(current)
-	if errors.Is(readErr, host.ErrMissingDirectory) && len(periods) > 0 &&
-		len(current.Archive.ListMissed(model.TimeRange{From: periods[0].From, To: current.Archive.Cursor})) == 0 {
-		return fmt.Errorf("%s lacks the earlier objects, and may not be mounted: %w", current.Archive.URL, readErr)
+// checkMount follows a read that has given readErr, and returns an error if this node may see an empty mount point. If
+// no node sees the uploaded objects, they may have been deleted, and uploads continue. They create the directory again
+// only once a period is missed, because the mounts of all nodes can be late.
+func (s *Service) checkMount(ctx context.Context, current *state.State, readErr error) error {
+	if !errors.Is(readErr, fs.ErrNotExist) {
+		return nil
+	}
+	archive, err := current.Archive, s.checkAccess(ctx, current)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	hasMissed := len(archive.ListMissed(model.TimeRange{From: listProbePeriods(current)[0].From, To: archive.Cursor})) > 0
+	if len(archive.NodesWithoutAccess) == len(archive.Nodes) && (hasMissed || !errors.Is(err, host.ErrMissingDirectory)) {
+		return nil
+	}
+	return fmt.Errorf("%s lacks the earlier objects, and may not be mounted: %w", archive.URL, err)
+}
+
+// checkVisibility returns a storeError if this node finds target missing, and another error after a timeout.
+func (s *Service) checkVisibility(ctx context.Context, current *state.State, target object) error {
+	ctx, cancel := context.WithTimeout(ctx, getStallTimeout(target.Period))
+	defer cancel()
+	name := target.getName(current)
+	if _, err := s.config.Objects.ReadRange(ctx, name, 0, 1); errors.Is(err, fs.ErrNotExist) {
+		return storeError{fmt.Errorf("%s does not see %s, so the nodes do not share %s", s.config.Node, name,
+			current.Archive.URL)}
+	} else if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("check that %s sees %s: %w", s.config.Node, name, err)
 	}
 	return nil
 }

@@ -174,7 +174,7 @@ func (s *Service) completePeriod(
 	for group := range countGroups(current) {
 		index := object{Period: period, Group: group, WriterID: current.Archive.PreviousWriterID}
 		if _, err := s.readRange(ctx, index.getName(current), 0, 1); errors.Is(err, fs.ErrNotExist) {
-			return noObjects, checkMount(current, err)
+			return noObjects, s.checkMount(ctx, current, err)
 		} else if err != nil && !isDamage(err) {
 			return noObjects, err
 		}
@@ -187,13 +187,22 @@ func (s *Service) uploadPeriod(
 	ctx context.Context, current *state.State, period model.TimeRange, streams []*state.Stream,
 ) error {
 	var uploads errgroup.Group
-	base := newObject(current, period)
+	base, written := newObject(current, period), make(chan object, len(streams)+countGroups(current))
+	startUpload := func(target object, nodes []model.NodeID) {
+		uploads.Go(func() error {
+			isEmpty, err := s.delegateUpload(ctx, target, nodes)
+			if !isEmpty && target != base {
+				written <- target
+			}
+			return err
+		})
+	}
 	for _, source := range streams {
 		var holders []model.NodeID
 		for _, held := range source.Copies {
 			holders = append(holders, held.Node)
 		}
-		uploads.Go(func() error { return s.delegateUpload(ctx, base.selectStream(source.ID), holders) })
+		startUpload(base.selectStream(source.ID), holders)
 	}
 	if err := uploads.Wait(); err != nil {
 		return err
@@ -205,10 +214,20 @@ func (s *Service) uploadPeriod(
 			nodes = nodes[1:] // Only another node's object shows that this node's directory is the shared one.
 		}
 		first := (periodNumber + group) % len(nodes)
-		builders := slices.Concat(nodes[first:], nodes[:first])
-		uploads.Go(func() error { return s.delegateUpload(ctx, base.selectGroup(group), builders) })
+		startUpload(base.selectGroup(group), slices.Concat(nodes[first:], nodes[:first]))
 	}
-	return uploads.Wait()
+	if err := uploads.Wait(); err != nil {
+		return err
+	}
+	// A mount can have changed meanwhile, so all objects must be visible together with that other node's.
+	close(written)
+	for target := range written {
+		uploads.Go(func() error { return s.checkVisibility(ctx, current, target) })
+	}
+	if err := uploads.Wait(); err != nil {
+		return err
+	}
+	return s.checkVisibility(ctx, current, base)
 }
 
 func countGroups(current *state.State) int {

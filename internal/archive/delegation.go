@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -80,7 +79,9 @@ func (s *Service) listUploaders(archive *state.Archive, candidates []model.NodeI
 
 // delegateUpload asks one of candidates after the other until target exists. A node whose upload outlasts two calls
 // continues it while the next node starts another, because only its own link may be slow.
-func (s *Service) delegateUpload(ctx context.Context, target object, candidates []model.NodeID) error {
+func (s *Service) delegateUpload(
+	ctx context.Context, target object, candidates []model.NodeID,
+) (isEmpty bool, _ error) {
 	failure := errors.New("no node that can upload it is up")
 	nodes := s.listUploaders(s.config.View.GetState().Archive, candidates)
 	for ; len(nodes) > 0 && ctx.Err() == nil; nodes = nodes[1:] {
@@ -93,13 +94,13 @@ func (s *Service) delegateUpload(ctx context.Context, target object, candidates 
 			s.recordUpload(node, target.Period, startTime, err)
 		}
 		if err == nil {
-			return nil
+			return isEmpty, nil
 		} else if errors.Is(err, errRunning) {
 			nodes = append(nodes, node)
 		}
 		failure = fmt.Errorf("%s: %w", node, err)
 	}
-	return fmt.Errorf("upload %s: %w", target.getName(s.config.View.GetState()), failure)
+	return false, fmt.Errorf("upload %s: %w", target.getName(s.config.View.GetState()), failure)
 }
 
 func (s *Service) callUploader(ctx context.Context, target object, node model.NodeID) (isEmpty bool, _ error) {
@@ -121,15 +122,7 @@ func (s *Service) callUploader(ctx context.Context, target object, node model.No
 	case response.IsEmpty || node == s.config.Node:
 		return response.IsEmpty, nil
 	}
-	ctx, cancel = context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if _, err := s.config.Objects.ReadRange(ctx, target.getName(current), 0, 1); errors.Is(err, fs.ErrNotExist) {
-		const format = "%s does not see the object, so the nodes do not share %s"
-		return false, storeError{fmt.Errorf(format, s.config.Node, current.Archive.URL)}
-	} else if err != nil && ctx.Err() != nil {
-		return false, fmt.Errorf("check that %s sees the object: %w", s.config.Node, err)
-	}
-	return false, nil
+	return false, s.checkVisibility(ctx, current, target)
 }
 
 // cancelUnless calls cancel once isNeeded is false for the newest state, or ctx has ended.

@@ -111,7 +111,7 @@ func (s *Service) uploadObject(ctx context.Context, target object, recordProgres
 	recordProgress()
 	if _, err = s.config.Objects.ReadRange(ctx, target.getName(current), 0, 1); err == nil {
 		return false, nil
-	} else if err = cmp.Or(checkMount(current, err), ctx.Err()); err != nil {
+	} else if err = cmp.Or(s.checkMount(ctx, current, err), ctx.Err()); err != nil {
 		return false, storeError{err}
 	}
 	recordProgress()

@@ -223,7 +223,7 @@ func (s *Service) restoreFiles(
 	ctx context.Context, state *state.State, stream *state.Stream, extent state.Extent, isSuspect bool,
 ) error {
 	derivation := getDerivation(state, stream.ID, extent)
-	needsLog := extent.Epoch >= state.GetReplicationWatermark()
+	needsLog := extent.Epoch >= state.GetLogWatermark("")
 	checkIndex := func(index epochlog.Index) error {
 		if err := index.CheckStoredRuns(); err != nil && !needsLog {
 			return err

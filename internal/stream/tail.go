@@ -61,7 +61,7 @@ func (s tailCopier) replicateTail(ctx context.Context, stream *state.Stream) err
 		if errors.Is(err, epochlog.ErrUnreadable) {
 			size, err = 0, nil
 		}
-		if err == nil && size < extent.Size && extent.Epoch >= state.GetReplicationWatermark() {
+		if err == nil && size < extent.Size && extent.Epoch >= state.GetLogWatermark("") {
 			err = s.copyLog(ctx, stream, derivation, false)
 		}
 		if err != nil {

@@ -13,19 +13,19 @@ Spans whose two copies were destroyed before the upload were in no missed period
 - Only wrong content is final. A link that needs any other failed object leaves its pass as a row in the shard. Each node repeats its failed reads, and reports their periods.
   A shard searches for its deferred links again when one of those objects recovers.
 - Each node reads an uploaded index once a period. If it finds none, it is named, it coordinates last, and its passes fail as a whole instead of deferring every link.
-- No upload creates the cluster's directory while the previous period's objects should be in it.
+- A node that sees no uploaded index uploads only if no node sees one, and creates the directory only after a missed period.
 - A node with data does not probe the archive. One without refuses only the codes of a wrong URL or credential.
 - A 404 counts only with an S3 error or a request ID, and a response must be of the requested range. Without TLS, uploads have a CRC-32C header.
 - A period that overlaps `Losses` when the cursor passes it is named, but stays readable. Adding it to `Missed` would have hidden the other streams' spans.
 
 **What failed.** The first version still counted objects in a mount point as uploaded, in two of four random seeds: a slow check of visibility passed after a second, and a
-coordinator could complete a period alone. The check now must answer, and another node builds the first index. A marker object was rejected, because a lifecycle rule deletes it,
+coordinator could complete a period alone. The check now must answer, another node builds the first index, and the coordinator checks all objects again at the end, because a mount can return in between. A marker object was rejected, because a lifecycle rule deletes it,
 and the released archives have none.
 
 **A choice.** A link means the latest window of its target, which an unreadable index could hide. Waiting would lose every older target, because those expire first. So after two periods
 the link takes the window that it has found, and stays deferred. A reused ID can then give a group two windows.
 
-**Cost.** One read a period and node. A restart with a wrong credential shows in `status` and no longer as an exit. Over plain HTTP each log is read twice. SeaweedFS 4.18 ignores the checksum.
+**Cost.** One read a period and node, and two more for each upload. A restart with a wrong credential shows in `status` and no longer as an exit. Over plain HTTP each log is read twice. SeaweedFS 4.18 ignores the checksum.
 `status` knows of a failed object only once some node has read it, and a node's restart forgets it.
 
 **Tests.** `TestLinksAndUploadsSurviveAMissingMount`, `TestUnreadableObjectDelaysOnlyItsOwnLinks`, `TestAfterRandomFaultsEachTraceIsArchivedAndLinkedOrMissed` (seeded),

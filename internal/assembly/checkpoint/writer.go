@@ -76,7 +76,7 @@ func (s *Store) loadPack(loaded *pack) error {
 func (s *Store) runWriter(ctx context.Context) {
 	for hadFailed := false; ctx.Err() == nil; {
 		current, changed := s.config.Catalog.WatchState()
-		s.releaseSegments(min(current.GetCheckpointWatermark().Add(-state.MaxSuccessorLag), current.GetArchiveWatermark()))
+		s.releaseSegments(min(current.GetCheckpointWatermark().Add(-state.MaxSuccessorLag), current.Archive.GetWatermark()))
 		err := errors.Join(s.deleteReleasedPacks(), s.writePack())
 		if err != nil {
 			s.errorCount.Inc()

@@ -128,7 +128,7 @@ func (n *Node) GetExclusion() *Exclusion {
 	exclusion := Incarnation{n.GetIncarnationID(), h.excluding}.newExclusion()
 	exclusion.FirstEpoch = h.registered.Settings.GetEpoch(from)
 	exclusion.Arrivals = model.TimeRange{From: from, To: n.member.GetTime() + 1}
-	exclusion.HasAllLogs = exclusion.FirstEpoch >= h.registered.GetReplicationWatermark()
+	exclusion.HasAllLogs = exclusion.FirstEpoch >= h.registered.GetLogWatermark("")
 	for id, stream := range h.registered.Streams {
 		if self := n.config.Self.Process; stream.Writer == self && stream.HasCopy(self.Node) && h.isOrphaned(stream) {
 			exclusion.Streams = append(exclusion.Streams, id)

@@ -139,28 +139,21 @@ func (s *State) GetArchivePeriod(t model.Time) model.TimeRange {
 	return model.TimeRange{From: start, To: start.Add(length)}
 }
 
-// GetArchiveWatermark returns the time from which the archive still needs logs and checkpoint segments.
-func (s *State) GetArchiveWatermark() model.Time {
-	if !s.Archive.IsEnabled() {
+// GetWatermark returns the time from which a, which may be nil, still needs logs and checkpoint segments.
+func (a *Archive) GetWatermark() model.Time {
+	if !a.IsEnabled() {
 		return math.MaxInt64
 	}
-	return s.Archive.Cursor
+	return a.Cursor
 }
 
-// GetReplicationWatermark returns the oldest epoch whose logs every holder keeps, and repairs.
-func (s *State) GetReplicationWatermark() model.Epoch {
-	if s.Archive == nil || s.Archive.ReleasedTo == 0 {
+// GetLogWatermark returns the oldest epoch whose logs node keeps. For an empty node, it returns the oldest whose logs
+// every holder keeps, and repairs.
+func (s *State) GetLogWatermark(node model.NodeID) model.Epoch {
+	if s.Archive == nil || s.Archive.ReleasedTo == 0 || node != "" && node != s.Archive.ReleasingNode {
 		return s.GetBodyWatermark()
 	}
 	return max(s.GetBodyWatermark(), s.Settings.GetEpoch(s.Archive.ReleasedTo))
-}
-
-// GetLogWatermark returns the oldest epoch whose logs node keeps.
-func (s *State) GetLogWatermark(node model.NodeID) model.Epoch {
-	if s.Archive != nil && s.Archive.ReleasingNode == node {
-		return s.GetReplicationWatermark()
-	}
-	return s.GetBodyWatermark()
 }
 
 // GetLookbackStart returns the oldest arrival time whose requests a materializer can still need.

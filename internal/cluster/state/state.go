@@ -217,7 +217,7 @@ func (s *State) GetEpochRules(epoch model.Epoch) model.EpochRules {
 
 // GetBodyWatermark returns the oldest epoch whose requests a materializer can still fetch, or the archive needs.
 func (s *State) GetBodyWatermark() model.Epoch {
-	return s.Settings.GetEpoch(min(s.GetLookbackStart(), s.GetArchiveWatermark()))
+	return s.Settings.GetEpoch(min(s.GetLookbackStart(), s.Archive.GetWatermark()))
 }
 
 // GetIndexWatermark returns the oldest epoch whose index is kept. It is never after GetBodyWatermark.
