@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,19 @@ var sizeMessagePattern = regexp.MustCompile(`larger than max|exceeds (the )?maxi
 type throttlingError struct {
 	error
 	retryAfter time.Duration
+	httpStatus int
+}
+
+// getFailureCode returns the HTTP status or the gRPC code of err. All rejections have one code, and so have the
+// errors of the transport.
+func getFailureCode(err error) int {
+	if throttling, isFound := errors.AsType[throttlingError](err); isFound {
+		return cmp.Or(throttling.httpStatus, int(status.Code(throttling.error)))
+	}
+	if errors.Is(err, errRejected) {
+		return http.StatusBadRequest
+	}
+	return int(status.Code(err))
 }
 
 func getRetryAfter(err error) time.Duration {
@@ -84,8 +98,8 @@ type Backend struct {
 	transport  *http.Transport
 	// urls has the candidates for the URL that takes traces. It has only one once that has answered.
 	urls atomic.Pointer[[]*url.URL]
-	// lastSocket is the most recent socket in use. successCount counts the acknowledged requests.
-	lastSocket   atomic.Pointer[net.Conn]
+	// lastSocket is the most recently dialed socket. successCount counts the acknowledged requests.
+	lastSocket   atomic.Pointer[socket]
 	successCount atomic.Uint64
 }
 
@@ -96,11 +110,20 @@ func NewBackend(network host.Network, endpoint string, headers map[string]string
 		return nil, err
 	}
 	backend := &Backend{headers: headers}
+	dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := network.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		dialed := &socket{Conn: connection}
+		backend.lastSocket.Store(dialed)
+		return dialed, nil
+	}
 	if !isGRPC(target) {
 		backend.urls.Store(new(listTraceURLs(target)))
 		backend.transport = &http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return network.Dial(ctx, address)
+				return dialSocket(ctx, address)
 			},
 			ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute,
 		}
@@ -112,13 +135,6 @@ func NewBackend(network host.Network, endpoint string, headers map[string]string
 	}
 	reconnection := backoff.DefaultConfig
 	reconnection.MaxDelay = maxRetryDelay
-	dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := network.Dial(ctx, address)
-		if err == nil {
-			backend.lastSocket.Store(&socket)
-		}
-		return socket, err
-	}
 	backend.connection, err = grpc.NewClient("passthrough:///"+target.Host,
 		grpc.WithTransportCredentials(security), grpc.WithContextDialer(dialSocket),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: maxRetryDelay}))
@@ -134,21 +150,27 @@ func (b *Backend) Close() error {
 	return nil
 }
 
-// sendRequest makes one attempt. HTTP/2 keeps a connection after a timeout, also to a replica that hangs, so it closes
-// the socket if no other request has succeeded meanwhile.
+// sendRequest makes one attempt. A connection stays with one replica behind a balancer, also if that hangs or fails. So
+// it closes the socket after a timeout if no other request has succeeded meanwhile, and after lasting failures.
 func (b *Backend) sendRequest(ctx context.Context, request []byte) (*exportResponse, error) {
 	deadline, successCount := time.Now().Add(requestTimeout), b.successCount.Load()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	send := b.sendHTTP
-	if b.connection != nil {
-		send = b.sendGRPC
+	var httpSocket atomic.Pointer[socket]
+	send, usedSocket := b.sendGRPC, &b.lastSocket
+	if b.connection == nil {
+		send, usedSocket = b.sendHTTP, &httpSocket
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+			httpSocket.Store(unwrapSocket(info.Conn))
+		}})
 	}
 	response, err := send(ctx, request)
-	if socket := b.lastSocket.Load(); err == nil {
+	if err == nil {
 		b.successCount.Add(1)
-	} else if socket != nil && !time.Now().Before(deadline) && b.successCount.Load() == successCount {
-		_ = (*socket).Close() // It may be closed already.
+	}
+	hasHung := err != nil && !time.Now().Before(deadline) && b.successCount.Load() == successCount
+	if used := usedSocket.Load(); used != nil && (used.recordResult(err == nil) || hasHung) {
+		_ = used.Close() // It may be closed already.
 	}
 	return response, err
 }
@@ -191,9 +213,6 @@ func (b *Backend) sendHTTP(ctx context.Context, request []byte) (response *expor
 }
 
 func (b *Backend) postRequest(ctx context.Context, target *url.URL, request []byte) (*exportResponse, error) {
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) { b.lastSocket.Store(&info.Conn) },
-	})
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(request))
 	if err != nil {
 		return nil, err
@@ -222,7 +241,7 @@ func (b *Backend) postRequest(ctx context.Context, target *url.URL, request []by
 	}
 	return nil, throttlingError{
 		error:      fmt.Errorf("the backend returned HTTP status %d for the path %q", reply.StatusCode, target.Path),
-		retryAfter: parseRetryAfter(reply.Header),
+		retryAfter: parseRetryAfter(reply.Header), httpStatus: reply.StatusCode,
 	}
 }
 

@@ -95,19 +95,45 @@ func TestInvalidEndpointIsRefusedWithoutItsSecret(t *testing.T) {
 }
 
 func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
+	hang := func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+	runWithBrokenFirstConnection(t, hang, func(t *testing.T, backend *Backend) {
+		_, err := backend.sendRequest(t.Context(), nil)
+		require.ErrorContains(t, err, "deadline exceeded")
+		time.Sleep(minRetryDelay)
+		_, err = backend.sendRequest(t.Context(), nil)
+		require.NoError(t, err)
+	})
+}
+
+func TestConnectionToAFailingReplicaIsReplaced(t *testing.T) {
+	reject := func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadRequest) }
+	runWithBrokenFirstConnection(t, reject, func(t *testing.T, backend *Backend) {
+		for range maxSocketFailures {
+			_, err := backend.sendRequest(t.Context(), nil)
+			require.ErrorIs(t, err, errRejected)
+			time.Sleep(time.Second)
+		}
+		_, err := backend.sendRequest(t.Context(), nil)
+		require.NoError(t, err)
+	})
+}
+
+// runWithBrokenFirstConnection runs test for each protocol, with a backend whose first connection brokenHandler serves.
+func runWithBrokenFirstConnection(t *testing.T, brokenHandler http.HandlerFunc, test func(*testing.T, *Backend)) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
-	type hungKey struct{}
-	for _, scheme := range []string{"grpc", "https"} {
+	type brokenKey struct{}
+	for _, scheme := range []string{"grpc", "http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := &fixture{t: t, listener: simhost.NewLoopback(), respond: func([]string, int) reply { return reply{} }}
 				handler, listener, connectionCount := http.Handler(f), net.Listener(f.listener), 0
-				if scheme == "grpc" {
+				switch scheme {
+				case "grpc":
 					server := grpc.NewServer()
 					collectorpb.RegisterTraceServiceServer(server, f)
 					handler = server
-				} else {
+				case "https":
 					listener = tls.NewListener(listener,
 						&tls.Config{Certificates: certificateSource.TLS.Certificates, NextProtos: []string{"h2"}})
 				}
@@ -115,16 +141,17 @@ func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
 					Protocols: new(http.Protocols),
 					ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
 						connectionCount++
-						return context.WithValue(ctx, hungKey{}, connectionCount == 1)
+						return context.WithValue(ctx, brokenKey{}, connectionCount == 1)
 					},
 					Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-						if request.Context().Value(hungKey{}).(bool) {
-							<-request.Context().Done()
+						if request.Context().Value(brokenKey{}).(bool) {
+							brokenHandler(writer, request)
 							return
 						}
 						handler.ServeHTTP(writer, request)
 					}),
 				}
+				server.Protocols.SetHTTP1(true)
 				server.Protocols.SetHTTP2(true)
 				server.Protocols.SetUnencryptedHTTP2(true)
 				go func() { _ = server.Serve(listener) }()
@@ -135,11 +162,7 @@ func TestConnectionToAHungReplicaIsReplaced(t *testing.T) {
 				if scheme == "https" {
 					backend.transport.TLSClientConfig = certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
 				}
-				_, err = backend.sendRequest(t.Context(), nil)
-				require.ErrorContains(t, err, "deadline exceeded")
-				time.Sleep(minRetryDelay)
-				_, err = backend.sendRequest(t.Context(), nil)
-				require.NoError(t, err)
+				test(t, backend)
 			})
 		})
 	}

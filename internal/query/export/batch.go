@@ -3,7 +3,6 @@ package export
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,6 +33,8 @@ const (
 	smallBatchSize = 2 * maxPartSize
 	// The parts of a request that fails after slowFailureThreshold are repeated in small batches.
 	slowFailureThreshold = 5 * time.Second
+	// maxFailureTime bounds the time of a batch's failed requests, and that of the rounds between two batches.
+	maxFailureTime = 500 * time.Millisecond
 )
 
 // errStopReading ends a read early, and is no failure.
@@ -172,26 +173,26 @@ func annotatePart(part []byte, addition *registry.Addition, settings model.Setti
 }
 
 // sendQueued sends a batch of the traces that are not deferred.
-func (w *worker) sendQueued(ctx context.Context) error {
-	traces := w.listQueued()
+func (w *worker) sendQueued(ctx context.Context, order batchOrder) error {
+	traces := w.listBatch(order)
 	if len(traces) == 0 {
+		w.endOrder(order)
 		return nil
 	}
-	// Lasting rejections pass one trace per delay. To find one that the backend takes, batches then run backwards,
-	// alternately from the newest trace and from a random one.
-	if w.sizer.rejectionCount > maxTransientRejections {
-		if w.sizer.rejectionCount%2 == 0 {
-			traces = traces[:1+rand.N(len(traces))]
+	return w.readBatch(ctx, traces, func(parts []tracePart) error {
+		err := w.sendParts(ctx, parts)
+		if err != nil {
+			w.endOrder(order)
 		}
-		slices.Reverse(traces)
-	}
-	return w.readBatch(ctx, traces, func(parts []tracePart) error { return w.sendParts(ctx, parts) })
+		return err
+	})
 }
 
 // sendParts sends parts in requests of the size that the backend takes, and defers each trace that fails alone. It
-// returns a failure that lasts or is slow, so that the batch holds no memory while the backend is down or hangs.
+// returns a failure that needs a delay, so that the batch holds no memory while the backend is down or hangs.
 func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
 	lastTrace := parts[len(parts)-1].trace
+	var failureTime time.Duration
 	for len(parts) > 0 {
 		if w.getErasureNumber() != w.batchErasureNumber {
 			return errStopReading // The next batch reads the parts without the erased content.
@@ -212,24 +213,24 @@ func (w *worker) sendParts(ctx context.Context, parts []tracePart) error {
 		if ctx.Err() != nil {
 			return err
 		}
-		isRejection := errors.Is(err, errRejected)
-		isLasting := w.sizer.recordFailure(size, isRejection, w.acceptedCount.Load())
-		if count == 1 && (isRejection || isLasting) {
+		duration := time.Since(sentAt)
+		isSlow, isRefusal := duration >= slowFailureThreshold, w.allowances.isRefusal(err)
+		isUndelayed := (isRefusal || !isSlow) &&
+			w.sizer.recordRefusal(size, w.allowances.getAllowance(err), w.acceptedCount.Load())
+		if (isUndelayed || w.sizer.recordFailure(size, isRefusal)) && count == 1 {
 			w.deferTrace(trace, err)
 		}
-		if time.Since(sentAt) >= slowFailureThreshold {
+		if isSlow {
 			for _, part := range parts[:count] {
 				part.trace.slowPartEnd = max(part.trace.slowPartEnd, part.index+1)
 			}
+		}
+		if isSlow || !isUndelayed {
 			return err
 		}
-		if isLasting {
-			return err
-		}
-		if isRejection {
-			w.failures.Inc()
-		} else if err := w.waitAfterFailure(ctx, err); err != nil {
-			return err
+		w.failures.Inc()
+		if failureTime += duration; failureTime >= maxFailureTime {
+			return errStopReading
 		}
 	}
 	if lastTrace.deferral != nil {
@@ -250,8 +251,12 @@ func (w *worker) sendRequest(ctx context.Context, parts []tracePart) error {
 		request = slices.Concat(bodies...)
 	}
 	response, err := w.config.Backend.sendRequest(ctx, request)
-	if err != nil {
+	repeatedCode := w.repeatedCode
+	if w.repeatedCode = 0; err != nil {
 		return err
+	}
+	if repeatedCode != 0 {
+		w.allowances.doubleAllowance(repeatedCode)
 	}
 	w.acceptedCount.Add(1)
 	w.recordSkips(state.ExportSkips{RejectedSpans: uint64(max(response.GetPartialSuccess().GetRejectedSpans(), 0))})

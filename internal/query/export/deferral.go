@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,7 +22,9 @@ const (
 	// (10 minutes), because an internal error for some traces is also the symptom of a partial outage.
 	requiredContentRounds = 6
 	requiredRounds        = 15
-	// deferredPause follows each failed round that does not count, for all deferred traces of the shard.
+	// A trace whose failure is no rejection is retried when it is due for promptRounds that follow a success on the node.
+	promptRounds = 2
+	// deferredPause separates the shard's other failed rounds.
 	deferredPause = 2 * time.Second
 	// maxRoundsPerBatch bounds the delay of the queued traces.
 	maxRoundsPerBatch = 64
@@ -37,14 +40,27 @@ type deferral struct {
 	failedRounds, rejectedRounds int
 	wasRejected                  bool
 	readFailureCount             int
+	// code and isRejected describe the last failure.
+	code       int
+	isRejected bool
+}
+
+func (d *deferral) recordFailure(failure error) {
+	d.code, d.isRejected = getFailureCode(failure), errors.Is(failure, errRejected)
+	d.wasRejected = d.wasRejected || d.isRejected
+}
+
+// isPrompt reports whether the next round can bring a skip, or is likely to succeed.
+func (d *deferral) isPrompt(acceptedCount uint64) bool {
+	return acceptedCount != d.acceptedCount && (d.isRejected || d.failedRounds < promptRounds)
 }
 
 func (w *worker) deferTrace(trace *pendingTrace, failure error) {
 	trace.deferral = &deferral{
 		retryAt:       time.Now().Add(max(minRoundDelay, getRetryAfter(failure))),
 		acceptedCount: w.acceptedCount.Load(), reversalCount: w.reversalCount.Load(),
-		wasRejected: errors.Is(failure, errRejected),
 	}
+	trace.deferral.recordFailure(failure)
 	// The rounds of a skipped part count for the later parts, so that each needs only one more.
 	if last := trace.lastSkip; last != nil {
 		trace.deferral.rejectedRounds, trace.deferral.reversalCount = last.rejectedRounds, last.reversalCount
@@ -64,9 +80,17 @@ func (w *worker) deferUnreadable(trace *pendingTrace, failure error) {
 
 // findNextDeferred returns the deferred trace to retry next, or nil, and the time of that retry.
 func (w *worker) findNextDeferred() (next *pendingTrace, retryAt time.Time) {
+	acceptedCount := w.acceptedCount.Load()
 	for _, trace := range w.pending {
-		if trace.deferral != nil && (next == nil || trace.deferral.retryAt.Before(retryAt)) {
-			next, retryAt = trace, trace.deferral.retryAt
+		if trace.deferral == nil {
+			continue
+		}
+		dueAt := trace.deferral.retryAt
+		if dueAt.Before(w.slowRetryAt) && !trace.deferral.isPrompt(acceptedCount) {
+			dueAt = w.slowRetryAt
+		}
+		if next == nil || cmp.Or(dueAt.Compare(retryAt), trace.deferral.retryAt.Compare(next.deferral.retryAt)) < 0 {
+			next, retryAt = trace, dueAt
 		}
 	}
 	if retryAt.Before(w.deferredRetryAt) {
@@ -76,17 +100,27 @@ func (w *worker) findNextDeferred() (next *pendingTrace, retryAt time.Time) {
 }
 
 // retryDeferred runs the rounds that are due. It returns the errors of the store, and not those of the backend.
-func (w *worker) retryDeferred(ctx context.Context) error {
+func (w *worker) retryDeferred(ctx context.Context, precedesFreshTrace bool) error {
+	// While the backend takes nothing, or asks for delays, the batches suffice as probes.
+	if w.failureCount > 0 && (w.isThrottled || w.acceptedCount.Load() == w.roundAcceptedCount) {
+		return nil
+	}
+	startedAt := time.Now()
 	for range maxRoundsPerBatch {
 		trace, retryAt := w.findNextDeferred()
-		if trace == nil || time.Now().Before(retryAt) {
+		if trace == nil || time.Now().Before(retryAt) || time.Since(startedAt) >= maxFailureTime {
+			break
+		}
+		// A round shows that its code is a refusal only if the next request succeeds, which a refused backlog prevents.
+		if w.failureCount > 0 && !precedesFreshTrace && time.Since(w.lastRoundAt) < maxRetryDelay &&
+			!trace.deferral.isRejected && w.allowances.getCodeAllowance(trace.deferral.code) < refusalAllowance {
 			break
 		}
 		err := w.readBatch(ctx, []*pendingTrace{trace}, func(parts []tracePart) error {
 			w.runRound(ctx, parts[0])
 			return errStopReading
 		})
-		if err != nil {
+		if w.roundAcceptedCount, w.lastRoundAt = w.acceptedCount.Load(), time.Now(); err != nil {
 			return err
 		}
 	}
@@ -96,20 +130,20 @@ func (w *worker) retryDeferred(ctx context.Context) error {
 // runRound retries part. Once it is delivered or skipped, the remaining parts of its trace are queued again.
 func (w *worker) runRound(ctx context.Context, part tracePart) {
 	trace, state := part.trace, part.trace.deferral
-	hasAcceptedOthers := w.acceptedCount.Load() != state.acceptedCount
+	acceptedCount := w.acceptedCount.Load()
+	hasAcceptedOthers, isPrompt := acceptedCount != state.acceptedCount, state.isPrompt(acceptedCount)
 	var err error
 	for range attemptsPerRound {
 		if err = w.sendRequest(ctx, []tracePart{part}); err == nil {
 			if trace.deferral = nil; state.wasRejected {
 				w.reversalCount.Add(1)
 			}
+			w.allowances.clearAllowance(state.code)
 			w.sizer.recordSuccess(len(part.data))
 			return
 		}
-		if w.failures.Inc(); !errors.Is(err, errRejected) {
-			break
-		}
-		if state.wasRejected = true; !hasAcceptedOthers {
+		w.failures.Inc()
+		if state.recordFailure(err); !state.isRejected || !hasAcceptedOthers {
 			break
 		}
 	}
@@ -117,19 +151,24 @@ func (w *worker) runRound(ctx context.Context, part tracePart) {
 		state.reversalCount, state.rejectedRounds = reversalCount, 0
 	}
 	if hasAcceptedOthers {
+		w.repeatedCode = state.code
 		if state.failedRounds++; state.failedRounds == 1 && trace.lastSkip == nil {
 			w.config.Logger.Warn("the backend takes other traces but not this one, which is retried",
 				"trace_id", trace.Member.Trace.ID, "error", err)
 		}
 	}
-	if hasAcceptedOthers && errors.Is(err, errRejected) {
+	if hasAcceptedOthers && state.isRejected {
 		state.rejectedRounds++
 		if state.rejectedRounds >= requiredRounds ||
 			state.rejectedRounds >= requiredContentRounds && errors.Is(err, errContentRejected) {
 			w.skipPart(part, err)
 		}
-	} else {
-		w.deferredRetryAt = time.Now().Add(max(deferredPause, getRetryAfter(err)))
+	}
+	pauseEnd := time.Now().Add(max(deferredPause, getRetryAfter(err)))
+	if getRetryAfter(err) > 0 || isPrompt && !w.allowances.isRefusal(err) {
+		w.deferredRetryAt = pauseEnd
+	} else if !isPrompt {
+		w.slowRetryAt = pauseEnd
 	}
 	state.acceptedCount = w.acceptedCount.Load()
 	state.retryAt = time.Now().Add(getBackoff(minRoundDelay, maxRoundDelay, state.failedRounds))

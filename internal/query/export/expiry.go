@@ -99,7 +99,7 @@ func (w *worker) getFlush() flushRequest {
 // selects among all if they keep a flush from listing its additions. An early selection can only cause a duplicate.
 func (w *worker) resolveUnsettled(ctx context.Context) error {
 	flush, state, now := w.getFlush(), w.config.Metadata.GetState(), w.config.Metadata.GetTime()
-	isFlushBlocked := len(w.pending) >= maxPendingTraces && w.nextSequence < flush.endSequence
+	isFlushBlocked := w.getRoom() <= 0 && min(w.nextSequence, w.unlisted.getFirst()) < flush.endSequence
 	isDue := func(trace *pendingTrace) bool {
 		return trace.isUnsettled && (isFlushBlocked || !flush.isDelegated[trace.Sequence] &&
 			(trace.Member.Record.Bucket < flush.expiringBefore || isSettled(&trace.Addition, state, now)))

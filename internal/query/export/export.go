@@ -10,6 +10,8 @@
 //   - A leader does not send an acknowledged part again for the same membership, unless an erasure has changed it.
 //   - A trace that fails alone is deferred, and holds back the cursor but not the traces after it. Those are
 //     replicated as ranges, so that a new leader does not repeat them.
+//   - Refused traces take a bounded share of a worker's memory and time (backlog.go), and the backend's successes
+//     bound the number of failures that no delay follows (refusals.go).
 package export
 
 import (
@@ -69,10 +71,13 @@ type Config struct {
 type Service struct {
 	config  Config
 	workers []*worker
+	// pendingLimit is maxPendingTraces, except in tests.
+	pendingLimit int
 
 	// acceptedCount counts the requests that the backend has accepted, and reversalCount those of them that have a part
 	// which it had rejected alone.
 	acceptedCount, reversalCount atomic.Uint64
+	allowances                   allowances
 
 	sentTraces, failures, rejectedSpans, rejectedTraces, expiredMemberships prometheus.Counter
 }
@@ -81,9 +86,11 @@ type Service struct {
 func New(config Config) *Service {
 	factory := metric.NewFactory(config.Metrics, "flowdedup_export_")
 	s := &Service{
-		config:     config,
-		sentTraces: factory.NewCounter("traces_total", "Traces delivered to the backend."),
-		failures:   factory.NewCounter("failures_total", "Failed export attempts. Each is retried."),
+		config:       config,
+		pendingLimit: maxPendingTraces,
+		allowances:   allowances{byCode: map[int]int{}},
+		sentTraces:   factory.NewCounter("traces_total", "Traces delivered to the backend."),
+		failures:     factory.NewCounter("failures_total", "Failed export attempts. Each is retried."),
 		rejectedSpans: factory.NewCounter("rejected_spans_total",
 			"Spans that the backend rejected through partial success."),
 		rejectedTraces: factory.NewCounter("rejected_traces_total", "Skipped traces that the backend kept rejecting."),
@@ -149,7 +156,9 @@ type worker struct {
 // term is the state of a worker that ends with its leadership.
 type term struct {
 	// pending holds, in ascending order, the selected additions before nextSequence that are not finished.
-	pending      []*pendingTrace
+	// It omits those of backlog.
+	pending []*pendingTrace
+	backlog
 	nextSequence uint64
 	// hasListed is true once this leader has listed additions.
 	hasListed bool
@@ -161,8 +170,21 @@ type term struct {
 	failureCount int
 	// batchErasureNumber is that of the latest erasure before the current batch was read.
 	batchErasureNumber uint64
-	// deferredRetryAt is the time before which no deferred trace is retried.
-	deferredRetryAt time.Time
+	// No deferred trace is retried before deferredRetryAt, and only the prompt ones before slowRetryAt.
+	deferredRetryAt, slowRetryAt time.Time
+	// roundAcceptedCount is Service.acceptedCount after the last round, and delayAcceptedCount at the last delay.
+	roundAcceptedCount, delayAcceptedCount uint64
+	lastRoundAt                            time.Time
+	// isThrottled is true if the last delay was at the backend's request.
+	isThrottled bool
+	// repeatedCode is the code of the last request if that was a deferred trace's repeated failure, or else zero.
+	repeatedCode int
+	// orderIndex, orderDeadline and randomEnd are the state of selectOrder.
+	orderIndex    int
+	orderDeadline time.Time
+	randomEnd     uint64
+	// freshSequence is nextSequence at the last batch that started at the newest trace.
+	freshSequence uint64
 }
 
 func (w *worker) leadShard(ctx context.Context) {
@@ -171,7 +193,7 @@ func (w *worker) leadShard(ctx context.Context) {
 	defer func() { w.term = term{} }()
 	for ctx.Err() == nil {
 		if err := w.exportBatch(ctx); err == nil {
-			w.failureCount = 0
+			w.failureCount, w.isThrottled = 0, false
 		} else if ctx.Err() == nil {
 			_ = w.waitAfterFailure(ctx, err)
 		}
@@ -183,13 +205,16 @@ func (w *worker) waitAfterFailure(ctx context.Context, err error) error {
 	if w.failures.Inc(); w.failureCount == 0 {
 		w.config.Logger.Warn("the export failed and is retried until it succeeds", "shard", w.id, "error", err)
 	}
+	// The other shards are stalled too, unless the backend refuses only some traces.
+	isRefusal, acceptedCount := w.allowances.isRefusal(err), w.acceptedCount.Load()
 	for _, trace := range w.pending {
-		if trace.standby != nil {
+		if trace.standby != nil && (!isRefusal || acceptedCount == w.delayAcceptedCount) {
 			trace.standby.restartTimeout()
 		}
 	}
+	w.delayAcceptedCount, w.isThrottled = acceptedCount, getRetryAfter(err) > 0
 	delay := getBackoff(minRetryDelay, maxRetryDelay, w.failureCount)
-	if w.failureCount++; errors.Is(err, errRejected) {
+	if w.failureCount++; isRefusal {
 		// The next request has another trace, which the backend may accept.
 		delay = min(delay, time.Second)
 	}
@@ -209,7 +234,7 @@ func (w *worker) readState(ctx context.Context) (state registry.ShardState, err 
 	return state, err
 }
 
-// exportBatch sends one batch and the deferred traces that are due, commits the progress, and waits for more work.
+// exportBatch sends the deferred traces that are due and one batch, commits the progress, and waits for more work.
 func (w *worker) exportBatch(ctx context.Context) error {
 	state, err := w.readState(ctx)
 	if err != nil {
@@ -217,6 +242,12 @@ func (w *worker) exportBatch(ctx context.Context) error {
 	}
 	w.skips.RaiseTo(state.ExportSkips)
 	w.publishedSkips.Store(new(w.skips))
+	w.evictDeferred()
+	w.evictQueued(&state)
+	order := w.selectOrder()
+	if err := w.listBacklog(ctx, &state, order); err != nil {
+		return err
+	}
 	if err := w.fillPending(ctx, &state); err != nil {
 		return err
 	}
@@ -227,8 +258,9 @@ func (w *worker) exportBatch(ctx context.Context) error {
 		return err
 	}
 	w.removeExpired(state.ExpiredBefore)
-	if err = w.sendQueued(ctx); err == nil {
-		err = w.retryDeferred(ctx)
+	// The rounds come first, because under a rate limit only the first request after a delay succeeds.
+	if err = w.retryDeferred(ctx, w.startsWithFreshTrace(order)); err == nil {
+		err = w.sendQueued(ctx, order)
 	}
 	if err := errors.Join(err, w.commitProgress(ctx, &state)); err != nil {
 		return err
@@ -239,7 +271,7 @@ func (w *worker) exportBatch(ctx context.Context) error {
 
 // waitForWork returns when exportBatch, which last saw state, may have something to do.
 func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
-	if len(w.listQueued()) > 0 {
+	if len(w.listQueued()) > 0 || w.canListBacklog() {
 		return
 	}
 	if trace, retryAt := w.findNextDeferred(); trace != nil {
@@ -248,7 +280,7 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 		defer cancel()
 	}
 	needsPolling := func(trace *pendingTrace) bool { return trace.standby != nil || trace.isUnsettled }
-	if slices.ContainsFunc(w.pending, needsPolling) {
+	if len(w.evicted) > 0 || slices.ContainsFunc(w.pending, needsPolling) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, standbyPollInterval)
 		defer cancel()
@@ -264,6 +296,9 @@ func (w *worker) waitForWork(ctx context.Context, state *registry.ShardState) {
 
 // commitProgress replicates the cursor, the finished ranges after it and the skips, if they differ from state.
 func (w *worker) commitProgress(ctx context.Context, state *registry.ShardState) error {
+	if err := w.findOldest(ctx, state); err != nil && ctx.Err() == nil {
+		return err
+	}
 	w.removeFinished()
 	progress := w.getProgress()
 	if state.HasExportProgress(progress) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -61,6 +62,8 @@ type fixture struct {
 	unreadableTrace model.TraceKey
 	// summaryCounts counts the calls of GetSummary by shard.
 	summaryCounts [2]int
+	// onProgress, unless nil, runs in the worker's goroutine at each commit.
+	onProgress func()
 	// isCursorHeld makes state.State.Cursor zero, so that no addition settles.
 	isCursorHeld atomic.Bool
 	erasureCount atomic.Uint64
@@ -71,6 +74,8 @@ type reply struct {
 	httpStatus        int
 	contentType, body string
 	grpcError         error
+	// latency delays an HTTP response.
+	latency time.Duration
 }
 
 // responder gets the span names and the size of a request.
@@ -198,7 +203,7 @@ func (f *fixture) handleRequest(request *exportRequest) reply {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	result := f.respond(names, proto.Size(request))
-	if result == (reply{}) {
+	if result == (reply{latency: result.latency}) {
 		for _, name := range names {
 			f.deliveries[name]++
 		}
@@ -220,7 +225,9 @@ func (f *fixture) ServeHTTP(writer http.ResponseWriter, post *http.Request) {
 	if body, err := io.ReadAll(post.Body); err != nil || proto.Unmarshal(body, request) != nil {
 		panic(http.ErrAbortHandler)
 	}
-	switch result := f.handleRequest(request); result.httpStatus {
+	result := f.handleRequest(request)
+	time.Sleep(result.latency)
+	switch result.httpStatus {
 	case 0:
 	case withholdResponse:
 		<-post.Context().Done()
@@ -298,18 +305,25 @@ func (f *fixture) getExpiredBefore(shard model.Shard) model.Time {
 }
 
 func (f *fixture) ListAdditions(_ context.Context, shard model.Shard, from uint64) ([]registry.Addition, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	additions := [][]registry.Addition{f.additions, f.remoteAdditions}[shard]
-	return slices.DeleteFunc(slices.Clone(additions[from:]), func(addition registry.Addition) bool {
-		return addition.Member.Record.Bucket < f.getExpiredBefore(shard)
-	}), nil
+	return f.listRetained(shard, from, f.service.pendingLimit/8), nil
 }
 
-func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) (memberships []registry.Membership, _ error) {
-	additions, _ := f.ListAdditions(ctx, 0, 0)
-	remoteAdditions, err := f.ListAdditions(ctx, 1, 0)
-	additions = append(additions, remoteAdditions...)
+func (f *fixture) listRetained(shard model.Shard, from uint64, maxCount int) (retained []registry.Addition) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, addition := range [][]registry.Addition{f.additions, f.remoteAdditions}[shard][from:] {
+		if len(retained) == maxCount {
+			break
+		}
+		if addition.Member.Record.Bucket >= f.getExpiredBefore(shard) {
+			retained = append(retained, addition)
+		}
+	}
+	return retained
+}
+
+func (f *fixture) FindTrace(_ context.Context, ids ...model.TraceID) (memberships []registry.Membership, _ error) {
+	additions := append(f.listRetained(0, 0, math.MaxInt), f.listRetained(1, 0, math.MaxInt)...)
 	for _, addition := range additions {
 		memberships = append(memberships, registry.Membership{
 			Member: addition.Member, IsRepresentative: addition.IsRepresentative, StoredAt: addition.StoredAt,
@@ -317,7 +331,7 @@ func (f *fixture) FindTrace(ctx context.Context, ids ...model.TraceID) (membersh
 	}
 	return slices.DeleteFunc(memberships, func(membership registry.Membership) bool {
 		return !slices.Contains(ids, membership.Member.Trace.ID)
-	}), err
+	}), nil
 }
 
 func (f *fixture) VisitTraceData(
@@ -340,6 +354,9 @@ func (f *fixture) VisitTraceData(
 func (f *fixture) RecordExportProgress(_ context.Context, _ model.Shard, progress registry.ExportProgress) error {
 	f.updateStore(func() {
 		f.state.ExportCursor, f.state.ExportSkips, f.state.ExportedRanges = progress.Cursor, &progress.Skips, progress.Ranges
+		if f.onProgress != nil {
+			f.onProgress()
+		}
 	})
 	return nil
 }

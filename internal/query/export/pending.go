@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"flowdedup/internal/store/registry"
 )
 
-// maxPendingTraces bounds worker.pending, at about 1 MiB, apart from one page. The worker lists that far ahead, so that
-// it can pass many deferred traces, and knows which of the additions that expire were selected.
+// maxPendingTraces bounds the deferred traces of worker.pending, and separately its other traces, at about 2 MiB each.
+// The worker lists that far ahead, so that it knows which of the additions that expire were selected.
 const maxPendingTraces = 8192
 
 // pendingTrace is an addition for which its trace is exported.
@@ -39,7 +40,23 @@ func (t *pendingTrace) isFinished() bool { return t.partCount > 0 && t.nextPart 
 func (t *pendingTrace) isLikelyToHang() bool { return t.deferral != nil || t.nextPart < t.slowPartEnd }
 
 func (w *worker) canListMore(state *registry.ShardState) bool {
-	return w.nextSequence < state.NextSequence && len(w.pending) < maxPendingTraces
+	return w.nextSequence < state.NextSequence && w.getRoom() > 0
+}
+
+func (w *worker) countDeferred() (count int) {
+	for _, trace := range w.pending {
+		if trace.deferral != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// getRoom returns the number of traces that pending can still take, which can be negative.
+func (w *worker) getRoom() int { return w.pendingLimit - len(w.pending) + w.countDeferred() }
+
+func (w *worker) sortPending() {
+	slices.SortFunc(w.pending, func(a, b *pendingTrace) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
 // fillPending appends the selected additions that have settled to pending, and those that a flush needs.
@@ -88,14 +105,8 @@ func (w *worker) fillPending(ctx context.Context, state *registry.ShardState) er
 
 // passExpired raises nextSequence to end, over additions that have expired before they were listed.
 func (w *worker) passExpired(current *registry.ShardState, end uint64) {
-	isDelegated := w.getFlush().isDelegated
-	var skips state.ExportSkips
-	for ; w.nextSequence < end; w.nextSequence++ {
-		if !isDelegated[w.nextSequence] && !current.HasExportPassed(w.nextSequence) {
-			skips.ExpiredMemberships++
-		}
-	}
-	w.recordSkips(skips)
+	w.countExpired(current, w.nextSequence, end)
+	w.nextSequence = max(w.nextSequence, end)
 }
 
 // removeExpired removes the pending traces whose groups have expired. It counts them as passExpired does, except those
@@ -122,6 +133,8 @@ func (w *worker) removeFinished() {
 		return trace.isFinished()
 	})
 	switch {
+	case w.oldest != nil && (len(w.pending) == 0 || w.oldest.Sequence < w.pending[0].Sequence):
+		w.pendingSince.Store(int64(w.oldest.StoredAt))
 	case len(w.pending) > 0:
 		w.pendingSince.Store(int64(w.pending[0].StoredAt))
 	case w.unsettled != nil:
@@ -131,14 +144,15 @@ func (w *worker) removeFinished() {
 	}
 }
 
-// getProgress returns the additions before nextSequence that are not pending.
+// getProgress returns the additions before nextSequence that are neither pending nor in the backlog.
 func (w *worker) getProgress() registry.ExportProgress {
 	progress := registry.ExportProgress{Cursor: w.nextSequence, Skips: w.skips}
-	for _, trace := range slices.Backward(w.pending) {
-		if from := trace.Sequence + 1; from < progress.Cursor {
-			progress.Ranges = append(progress.Ranges, registry.SequenceRange{From: from, To: progress.Cursor})
+	unfinished := slices.Concat(w.unlisted, w.evicted).addRanges(listSequences(w.pending))
+	for _, next := range slices.Backward(unfinished) {
+		if next.To < progress.Cursor {
+			progress.Ranges = append(progress.Ranges, registry.SequenceRange{From: next.To, To: progress.Cursor})
 		}
-		progress.Cursor = trace.Sequence
+		progress.Cursor = next.From
 	}
 	slices.Reverse(progress.Ranges)
 	return progress

@@ -75,7 +75,7 @@ func (w *worker) reselectPending(
 		return err
 	}
 	w.pending = append(slices.DeleteFunc(w.pending, isReplaced), selected...)
-	slices.SortFunc(w.pending, func(a, b *pendingTrace) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	w.sortPending()
 	return nil
 }
 

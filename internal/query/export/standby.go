@@ -61,7 +61,7 @@ func (w *worker) resolveStandbys(ctx context.Context, ownExpiredBefore model.Tim
 	for shard, traces := range byShard {
 		for _, trace := range traces {
 			if end := trace.standby.endSequence; end == 0 || states[shard].HasExportPassed(end-1) ||
-				shard == w.id && end <= w.nextSequence && !isPending[end-1] {
+				shard == w.id && end <= w.nextSequence && !isPending[end-1] && !w.containsSequence(end-1) {
 				hasPassed[trace] = true
 			}
 		}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"flowdedup/internal/cluster/state"
@@ -22,6 +23,7 @@ type ExportProgress struct {
 // RecordExportProgress raises ShardState.ExportCursor and ShardState.ExportSkips, and
 // extends ShardState.ExportedRanges.
 func (c *Client) RecordExportProgress(ctx context.Context, shard model.Shard, progress ExportProgress) error {
+	progress.Ranges = progress.Ranges.mergeRanges(nil, SequenceRange{To: math.MaxUint64}, maxExportedRanges)
 	_, err := c.proposeCommand(ctx, shard, exportProgressCommand, progress)
 	return err
 }
