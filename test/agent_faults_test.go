@@ -208,3 +208,29 @@ func TestTrafficThroughAgentsSurvivesAnUpgradeFromVersion5(t *testing.T) {
 	load.requireNoClientError()
 	load.VerifyHistory()
 }
+
+func TestEachReleaseReplaysTheSpoolOfTheOther(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	start, directory := cluster.WaitUntilTime(time.Now()), "--spool-directory="+t.TempDir()
+	binaries := []string{harness.PreviousRelease.BuildBinary(t), harness.GetBinary(t)}
+	restartAgent := func(agent *harness.Agent, binary string, flags ...string) {
+		agent.Stop()
+		agent.Argv = append(append([]string{binary}, agent.Argv[1:]...), flags...)
+		agent.Start()
+	}
+	for index, writer := range binaries {
+		agent := harness.StartAgent(t, directory, fmt.Sprint("--endpoint=127.0.0.1:", harness.ReservePorts(t, 1)))
+		restartAgent(agent, writer)
+		answer := agent.PostJSON(buildServiceTraces(2*index, fmt.Sprint("shop", index), fmt.Sprint("bank", index)))
+		require.Equal(t, "true", answer.Header.Get("flowdedup-spooled"))
+		restartAgent(agent, binaries[1-index], "--endpoint="+cluster.Nodes[0].OTLPGRPC)
+		agent.WaitForMetric(0, "spool_files")
+		agent.Stop()
+	}
+	var services []string
+	for _, record := range cluster.ReadSealedRecords(start, cluster.WaitUntilTime(time.Now())) {
+		services = append(services, record.RootService)
+	}
+	require.ElementsMatch(t, []string{"shop0", "bank0", "shop1", "bank1"}, services)
+}
