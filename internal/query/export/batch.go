@@ -33,7 +33,7 @@ const (
 	smallBatchSize = 2 * maxPartSize
 	// The parts of a request that fails after slowFailureThreshold are repeated in small batches.
 	slowFailureThreshold = 5 * time.Second
-	// maxFailureTime bounds the time of a batch's failed requests, and that of the rounds between two batches.
+	// maxFailureTime bounds the time of a batch's failed requests.
 	maxFailureTime = 500 * time.Millisecond
 )
 

@@ -26,8 +26,8 @@ const (
 	promptRounds = 2
 	// deferredPause separates the shard's other failed rounds.
 	deferredPause = 2 * time.Second
-	// maxRoundsPerBatch bounds the delay of the queued traces.
-	maxRoundsPerBatch = 64
+	// maxRoundsTime bounds the rounds between two batches, and so the delay of the queued traces.
+	maxRoundsTime = time.Second
 )
 
 // deferral is the retry state of a part that has failed alone.
@@ -78,18 +78,35 @@ func (w *worker) deferUnreadable(trace *pendingTrace, failure error) {
 	trace.deferral.readFailureCount++
 }
 
+// getPriority orders the rounds that are due: first those that may deliver a trace, and then those nearest to a skip.
+// The others take turns.
+func (d *deferral) getPriority(acceptedCount uint64) int {
+	switch {
+	case !d.isPrompt(acceptedCount):
+		return 0
+	case d.isRejected:
+		return 1 + d.rejectedRounds
+	}
+	return requiredRounds + 1
+}
+
 // findNextDeferred returns the deferred trace to retry next, or nil, and the time of that retry.
 func (w *worker) findNextDeferred() (next *pendingTrace, retryAt time.Time) {
-	acceptedCount := w.acceptedCount.Load()
+	acceptedCount, now := w.acceptedCount.Load(), time.Now()
 	for _, trace := range w.pending {
-		if trace.deferral == nil {
+		state := trace.deferral
+		if state == nil {
 			continue
 		}
-		dueAt := trace.deferral.retryAt
-		if dueAt.Before(w.slowRetryAt) && !trace.deferral.isPrompt(acceptedCount) {
+		dueAt := state.retryAt
+		if dueAt.Before(w.slowRetryAt) && !state.isPrompt(acceptedCount) {
 			dueAt = w.slowRetryAt
 		}
-		if next == nil || cmp.Or(dueAt.Compare(retryAt), trace.deferral.retryAt.Compare(next.deferral.retryAt)) < 0 {
+		if dueAt.Before(now) {
+			dueAt = now
+		}
+		if next == nil || cmp.Or(dueAt.Compare(retryAt), cmp.Compare(next.deferral.getPriority(acceptedCount),
+			state.getPriority(acceptedCount)), state.retryAt.Compare(next.deferral.retryAt)) < 0 {
 			next, retryAt = trace, dueAt
 		}
 	}
@@ -106,15 +123,15 @@ func (w *worker) retryDeferred(ctx context.Context, precedesFreshTrace bool) err
 		return nil
 	}
 	startedAt := time.Now()
-	for range maxRoundsPerBatch {
+	for {
 		trace, retryAt := w.findNextDeferred()
-		if trace == nil || time.Now().Before(retryAt) || time.Since(startedAt) >= maxFailureTime {
-			break
+		if trace == nil || time.Now().Before(retryAt) || time.Since(startedAt) >= maxRoundsTime {
+			return nil
 		}
 		// A round shows that its code is a refusal only if the next request succeeds, which a refused backlog prevents.
 		if w.failureCount > 0 && !precedesFreshTrace && time.Since(w.lastRoundAt) < maxRetryDelay &&
 			!trace.deferral.isRejected && w.allowances.getCodeAllowance(trace.deferral.code) < refusalAllowance {
-			break
+			return nil
 		}
 		err := w.readBatch(ctx, []*pendingTrace{trace}, func(parts []tracePart) error {
 			w.runRound(ctx, parts[0])
@@ -124,7 +141,6 @@ func (w *worker) retryDeferred(ctx context.Context, precedesFreshTrace bool) err
 			return err
 		}
 	}
-	return nil
 }
 
 // runRound retries part. Once it is delivered or skipped, the remaining parts of its trace are queued again.

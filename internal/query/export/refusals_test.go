@@ -65,6 +65,16 @@ func TestTracesBetweenRefusedBacklogsAreFoundWithoutFreshOnes(t *testing.T) {
 	}
 }
 
+func TestSkipsBeginAfterAMinuteWhateverTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, "http", refuseSpans(reply{httpStatus: http.StatusBadRequest, latency: 10 * time.Millisecond}))
+		f.storeTraces(2000, "refused", 0)
+		f.storeTraces(100, "valid", time.Second)
+		require.Greater(t, f.getDeliveries()["valid"], 90)
+		require.Positive(t, f.service.GetStatus().Skips.RejectedTraces)
+	})
+}
+
 func refuseSpans(refusal reply) responder {
 	return func(names []string, _ int) reply {
 		if hasRefusedSpan(names, 0) {
