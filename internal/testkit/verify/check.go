@@ -10,6 +10,7 @@ import (
 // checkRecords compares the final state of this shard's records with outcomes and adds them to v.ledger.
 func (v *verifier) checkRecords(outcomes outcomeTable) {
 	v.checkDeadlines()
+	v.ledger.StoredLabels = map[uint64][]uint64{}
 	for _, bucket := range v.listBuckets() {
 		for _, record := range bucket.records {
 			if record.bucketMs != bucket.startMs || v.timing.getBucketStart(record.windowStartMs) != bucket.startMs {
@@ -40,6 +41,7 @@ func (v *verifier) checkRecord(record *observedRecord, outcomes outcomeTable) {
 	}
 	v.checkGroup(record, outcomes)
 	v.ledger.Stored = append(v.ledger.Stored, stored)
+	v.ledger.StoredLabels[shape.hash] = shape.labels.Labels
 	if record.hasParentFromRepeat {
 		v.ledger.ParentsFromRepeats = append(v.ledger.ParentsFromRepeats, stored)
 	}
@@ -72,7 +74,11 @@ func (v *verifier) checkMember(record *observedRecord, stored member, outcomes o
 }
 
 func (w window) String() string {
-	return fmt.Sprintf("{%s +%d ms: %b}", formatTime(w.opening.Min), w.opening.Max-w.opening.Min, w.spans)
+	spans := fmt.Sprintf("%b", w.spans)
+	if w.getMaxSpans() != w.spans {
+		spans += fmt.Sprintf(" and any of %b", w.optional)
+	}
+	return fmt.Sprintf("{%s +%d ms: %s}", formatTime(w.opening.Min), w.opening.Max-w.opening.Min, spans)
 }
 
 func filterWindows(windows []window, isKept func(window) bool) []window {
@@ -81,7 +87,7 @@ func filterWindows(windows []window, isKept func(window) bool) []window {
 
 func uniteSpans(windows []window) (spans loadgen.SpanSet) {
 	for _, current := range windows {
-		spans |= current.spans
+		spans |= current.getMaxSpans()
 	}
 	return spans
 }

@@ -8,7 +8,8 @@
 // and checks what needs the sums. Memory grows with the stored records and by 4 bytes per request, not per trace.
 //
 // A request whose outcome is unknown may have been saved at any time in an interval. For its traces the verifier
-// enumerates every possible window, so counts become ranges, and it never reports a correct cluster as wrong.
+// describes every possible window, so counts become ranges, and it never reports a correct cluster as wrong. If a
+// trace has too many possible span sets to list, it may add to the count of each flow with the labels of one.
 //
 // # Rules
 //

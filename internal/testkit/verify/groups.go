@@ -85,7 +85,7 @@ func (t timing) listLinkedWindows(source, target *outcome) (windows []window, is
 
 // isAmong reports whether m can be one of windows.
 func (m member) isAmong(windows []window) bool {
-	return slices.ContainsFunc(windows, func(w window) bool { return w.spans == m.spans && m.canOpenAs(w) })
+	return slices.ContainsFunc(windows, func(w window) bool { return w.canHaveSpans(m.spans) && m.canOpenAs(w) })
 }
 
 // checkAbsentMember checks the last trace of path, which was not a member of record when its bucket was sealed.

@@ -104,6 +104,10 @@ type Ledger struct {
 	ExpectedPeriods                   []ExpectedPeriod
 	// Stored has the records whose representatives this shard generated.
 	Stored []StoredFlow
+	// StoredLabels has FlowLabels.Labels for each shape of Stored.
+	StoredLabels map[uint64][]uint64
+	// ExpectedSubsets has the traces whose possible shapes are too many for Expected.
+	ExpectedSubsets []ExpectedSubsets
 	// ExpectedParents has the entries of Expected whose traces have an external parent.
 	ExpectedParents []ExpectedFlow
 	// ParentsFromRepeats has the entries of Stored that have external_parent although their representative is a fragment.

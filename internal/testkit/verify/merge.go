@@ -195,7 +195,7 @@ func checkExternalParents(ledgers []*Ledger, violations *violationLog) {
 	}
 	for _, ledger := range ledgers {
 		for _, stored := range ledger.ParentsFromRepeats {
-			if !hasParent[flowKey{stored.BucketMs, stored.Shape}] {
+			if !hasParent[flowKey{stored.BucketMs, stored.Shape}] && countSubsets(ledgers, stored, ledger, rootSpan) == 0 {
 				violations.addViolation(RuleIdentity, "record %s/%x has external_parent, but none of its traces has one",
 					formatTime(stored.BucketMs), stored.Fingerprint)
 			}
@@ -227,6 +227,9 @@ func checkFlows(ledgers []*Ledger, violations *violationLog) {
 			if flow.isStored {
 				violations.addViolation(RuleUniqueness, "bucket %s has two representatives of one flow: %s and %x",
 					formatTime(key.bucketMs), flow.exampleID, stored.TraceID)
+			}
+			if stored.OccurrenceCount > flow.count.Max {
+				flow.count.Max += countSubsets(ledgers, stored, ledger, 0)
 			}
 			if stored.OccurrenceCount < 1 || !flow.count.containsValue(stored.OccurrenceCount) {
 				violations.addViolation(RuleCounts, "record %s/%x (trace %x) has occurrence_count %d, expected %s",

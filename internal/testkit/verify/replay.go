@@ -50,7 +50,10 @@ type replay struct {
 	// hasSpool is true if an agent may have spooled, and serviceSpans has the spans of each service of a flow.
 	hasSpool     bool
 	serviceSpans map[int32][]loadgen.SpanSet
-	outcomes     outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
+	// expandedCount is the used part of expansionBudget, and subsets has the traces that exceed it.
+	expandedCount int
+	subsets       []ExpectedSubsets
+	outcomes      outcomeTable // shared by all replays, each of which writes only the outcomes of its traces
 }
 
 // replayWorkload writes the expected counts to v.ledger and returns the outcomes that checkRecords needs.
@@ -70,6 +73,7 @@ func (v *verifier) replayWorkload() outcomeTable {
 	workers.Wait()
 	for _, r := range replays {
 		v.ledger.Totals.addTotals(r.totals)
+		v.ledger.ExpectedSubsets = append(v.ledger.ExpectedSubsets, r.subsets...)
 		for period, count := range r.periods {
 			v.ledger.ExpectedPeriods = append(v.ledger.ExpectedPeriods,
 				ExpectedPeriod{FirstMs: period.Min, LastMs: period.Max, MinCount: count.Min, MaxCount: count.Max})
@@ -258,17 +262,24 @@ func (r *replay) countWindows(trace loadgen.TraceNumber, flow int32, result *out
 	for _, certain := range result.windows[:result.certainCount] {
 		r.addCount(getKey(certain), trace, Range{1, 0})
 	}
+	windows, isExpanded := r.expandWithinBudget(result.windows)
+	if !isExpanded {
+		r.addSubsets(trace, result.windows)
+		return
+	}
 	openings := map[countKey]Range{}
-	for _, possible := range result.windows {
+	for _, possible := range windows {
 		key, opening := getKey(possible), possible.opening
 		if earlier, exists := openings[key]; exists {
 			opening.Min = earlier.Min
 		}
 		openings[key] = opening
 	}
+	previousCount := len(r.counts)
 	for key, opening := range openings {
 		r.addCount(key, trace, Range{0, r.timing.getMaxWindowCount(opening)})
 	}
+	r.chargeExpansion(len(windows), len(r.counts)-previousCount)
 }
 
 func (r *replay) addCount(key countKey, trace loadgen.TraceNumber, added Range) {

@@ -18,6 +18,9 @@ import (
 // Config describes the cluster and the strictness of a check. The window, the lookback, the dialer and the
 // credentials come from the generator's configuration. The struct tags define the command-line flags.
 type Config struct {
+	// isExpansionDisabled makes a test use ExpectedSubsets for every uncertain trace.
+	isExpansionDisabled bool
+
 	APIs   []string      `name:"api" env:"FLOWDEDUP_API" help:"Read API addresses or URLs, comma-separated."`
 	Bucket time.Duration `help:"The cluster's bucket length. Default: from the API."`
 	// TagKeys is read from the API if it is nil. An empty slice means no keys.

@@ -45,11 +45,29 @@ type delivery struct {
 
 func (d delivery) countSpans(spans loadgen.SpanSet) int64 { return int64(d.loops.CountSpans(spans)) }
 
-// window is a set of in-window spans, and the opening times, all in one bucket, that can produce it.
+// window is the possible sets of in-window spans for some opening times, which are all in one bucket.
 type window struct {
 	opening Range
-	spans   loadgen.SpanSet
+	// Each set is the union of spans and any of optional.
+	spans    loadgen.SpanSet
+	optional []loadgen.SpanSet
 }
+
+// getMaxSpans returns the largest possible set.
+func (w window) getMaxSpans() loadgen.SpanSet { return w.getSpansWithin(math.MaxUint64) }
+
+// getSpansWithin returns the union of spans and those of optional that are subsets of allowed.
+func (w window) getSpansWithin(allowed loadgen.SpanSet) loadgen.SpanSet {
+	spans := w.spans
+	for _, added := range w.optional {
+		if added&^allowed == 0 {
+			spans |= added
+		}
+	}
+	return spans
+}
+
+func (w window) canHaveSpans(spans loadgen.SpanSet) bool { return w.getSpansWithin(spans) == spans }
 
 // outcome is everything that a correct server can make of the deliveries of one trace ID.
 type outcome struct {
@@ -111,9 +129,7 @@ func (t timing) computeExactOutcome(deliveries []delivery, windows []window) out
 func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window) outcome {
 	breakpoints := t.listBreakpoints(deliveries)
 	for index, opening := range breakpoints[:len(breakpoints)-1] {
-		for _, spans := range t.listPossibleSpans(deliveries, opening) {
-			windows = append(windows, window{Range{opening, breakpoints[index+1] - 1}, spans})
-		}
+		windows = t.appendPossibleWindows(windows, deliveries, Range{opening, breakpoints[index+1] - 1})
 	}
 	earliest, latest := windows[0].opening.Min, windows[len(windows)-1].opening.Max
 	acknowledged := slices.DeleteFunc(slices.Clone(deliveries), func(d delivery) bool { return !d.isAcknowledged })
@@ -138,7 +154,8 @@ func (t timing) computeUncertainOutcome(deliveries []delivery, windows []window)
 		result.windowCount.Min = 1
 		result.firstOpening = Range{earliest, acknowledged[0].arrival.Min}
 		if !result.hasFirstWindow(func(w window) bool {
-			return w.spans != windows[0].spans || t.getBucketStart(w.opening.Min) != t.getBucketStart(earliest)
+			return w.spans != windows[0].spans || w.getMaxSpans() != w.spans ||
+				t.getBucketStart(w.opening.Min) != t.getBucketStart(earliest)
 		}) {
 			result.certainCount = 1
 		}
@@ -167,7 +184,7 @@ func (o *outcome) hasFirstWindow(predicate func(window) bool) bool {
 	})
 }
 
-// listBreakpoints returns sorted times between which neither listPossibleSpans nor the bucket changes.
+// listBreakpoints returns sorted times between which neither the possible spans nor the bucket change.
 func (t timing) listBreakpoints(deliveries []delivery) []int64 {
 	var breakpoints []int64
 	latest := int64(math.MinInt64)
@@ -183,13 +200,14 @@ func (t timing) listBreakpoints(deliveries []delivery) []int64 {
 	return slices.Compact(breakpoints)
 }
 
-// listPossibleSpans returns the possible contents of a window that opens at opening, or nil if none can open then.
-func (t timing) listPossibleSpans(deliveries []delivery, opening int64) []loadgen.SpanSet {
+// appendPossibleWindows appends a window for each delivery that can open one in openings, which has no breakpoint.
+func (t timing) appendPossibleWindows(windows []window, deliveries []delivery, openings Range) []window {
+	opening := openings.Min
 	var required loadgen.SpanSet
 	var openers, optional []loadgen.SpanSet
 	for _, current := range deliveries {
 		if gap := opening - current.arrival.Min; current.isAcknowledged && gap > 0 && gap < t.getReopenGap() {
-			return nil
+			return windows
 		}
 		if current.arrival.containsValue(opening) {
 			openers = append(openers, current.spans)
@@ -202,16 +220,14 @@ func (t timing) listPossibleSpans(deliveries []delivery, opening int64) []loadge
 			optional = append(optional, current.spans)
 		}
 	}
-	var result []loadgen.SpanSet
-	for _, spans := range openers {
-		result = append(result, required|spans)
+	for index := range openers {
+		openers[index] |= required
 	}
-	for _, added := range optional {
-		for _, spans := range result {
-			result = append(result, spans|added)
-		}
-		slices.Sort(result)
-		result = slices.Compact(result)
+	slices.Sort(openers)
+	slices.Sort(optional)
+	optional = slices.Compact(optional)
+	for _, spans := range slices.Compact(openers) {
+		windows = append(windows, window{opening: openings, spans: spans, optional: optional})
 	}
-	return slices.Compact(result)
+	return windows
 }

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"flowdedup/internal/testkit/loadgen"
-	"flowdedup/test/knownissues"
 )
 
 func newAcknowledgedDelivery(spans loadgen.SpanSet, arrivalMs int64) delivery {
@@ -24,7 +22,7 @@ func TestExactOutcomeAtTheEdges(t *testing.T) {
 		newAcknowledgedDelivery(0b01000, 139),
 		newAcknowledgedDelivery(0b10000, 169),
 	}, nil)
-	require.Equal(t, []window{{Range{100, 100}, 0b00011}, {Range{169, 169}, 0b10000}}, result.windows)
+	require.Equal(t, []window{{Range{100, 100}, 0b00011, nil}, {Range{169, 169}, 0b10000, nil}}, result.windows)
 	require.Equal(t, Range{3, 3}, result.lateSpans)
 }
 
@@ -55,11 +53,7 @@ func TestWindowCountIsPolynomialInTheUnknownAttempts(t *testing.T) {
 		return len(settings.computeOutcome(deliveries, nil).windows)
 	}
 	require.LessOrEqual(t, countWindows(5), attemptCount)
-	var failure error
-	if count := countWindows(100); count > maxWindowCount {
-		failure = fmt.Errorf("%d unknown attempts give %d windows, expected at most %d", attemptCount, count, maxWindowCount)
-	}
-	knownissues.ExpectFailure(t, failure)
+	require.LessOrEqual(t, countWindows(100), maxWindowCount)
 }
 
 // The outcome of uncertain deliveries must include the exact outcome of every way in which they can have been saved.
@@ -85,7 +79,7 @@ func TestUncertainOutcomeIncludesEveryExecution(t *testing.T) {
 		require.True(t, bounds.lateSpans.containsValue(exact.lateSpans.Min))
 		for _, actual := range exact.windows {
 			require.True(t, slices.ContainsFunc(bounds.windows, func(possible window) bool {
-				return possible.spans == actual.spans && possible.opening.containsValue(actual.opening.Min)
+				return possible.canHaveSpans(actual.spans) && possible.opening.containsValue(actual.opening.Min)
 			}))
 		}
 		for index, certain := range bounds.windows[:bounds.certainCount] {
