@@ -98,6 +98,16 @@ func (g *linkGraph) waitUntilStored(number int) {
 	})
 }
 
+// waitForMember waits until the group of representative has member, which may join after sealing.
+func (g *linkGraph) waitForMember(representative, member int) {
+	harness.WaitUntil(g.t, func(context.Context) error {
+		if record := g.findRecord(representative); record == nil || !slices.Contains(record.TraceIDs, g.getID(member)) {
+			return fmt.Errorf("trace %d is not in the group of trace %d", member, representative)
+		}
+		return nil
+	})
+}
+
 // readGroup returns the group of a representative as soon as everything sent is sealed. It checks
 // that the record has each member's span, and lists exactly the link targets that it lacks.
 func (g *linkGraph) readGroup(representative int) linkGroup {

@@ -58,7 +58,9 @@ func TestLinkToStoredTraceAfterLookback(t *testing.T) {
 	g.Restart()
 	g.sendSpans(g.makeRepeat(3, 1), g.makeRepeat(4, 2, 5), g.makeRare(5))
 	g.requireWholeGroup(1, 1, 2, 3, 4, 5)
-	require.Equal(t, []int{2}, g.requireWholeGroup(5, 4, 5).unresolved, "trace 2 is beyond the reach of trace 5")
+	// Trace 2 is beyond the reach of trace 5, but stored.
+	g.waitForMember(5, 2)
+	g.requireWholeGroup(5, 2, 4, 5)
 }
 
 func TestLinkMeansBothAdjacentWindows(t *testing.T) {

@@ -178,16 +178,16 @@ func (p *pipeline) startArchive(client *assembly.Client) {
 	n.startComponent("archive", p.archive.Run)
 }
 
-// newArchiveLinks returns nil without an archive.
 func (p *pipeline) newArchiveLinks(client *registry.Client) *archivelink.Service {
-	if p.archive == nil {
-		return nil
-	}
 	n := p.node
-	return archivelink.New(archivelink.Config{
-		Archive: p.archive, Budgets: client, View: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
+	config := archivelink.Config{
+		Shards: client, View: n.metadata, Gate: n.Gate, Logger: n.Logger, Metrics: n.Metrics,
 		MatchLateSpans: n.matchLateSpans,
-	})
+	}
+	if p.archive != nil {
+		config.Archive = p.archive
+	}
+	return archivelink.New(config)
 }
 
 func (p *pipeline) startExport(client *registry.Client) error {

@@ -186,9 +186,10 @@ func (r *explainer) explainWindow(
 		MayHaveMoreRecords: len(evidence.groups) >= maxExplainedRecordCount,
 	}
 	keys := query.TakePrefix(evidence.groups, maxExplainedRecordCount)
-	if !window.HasLateSpans && evidence.assembled.Start == 0 {
+	// The late mark of a stored trace is written before assembly forgets the trace.
+	if !window.HasLateSpans && evidence.assembled.Start == 0 && len(keys)+len(evidence.kept) > 0 {
 		var err error
-		window.HasLateSpans, err = r.findLateMark(ctx, trace, evidence)
+		window.HasLateSpans, err = r.Registry.HasLateMark(ctx, trace)
 		if err != nil {
 			return window, err
 		}
@@ -208,22 +209,6 @@ func (r *explainer) explainWindow(
 	window.Records, err = r.DescribeKeys(ctx, keys)
 	describeOutcome(&window, trace, evidence, kept)
 	return window, err
-}
-
-// findLateMark reports whether a record of the trace has its late mark, which is stored before assembly forgets the
-// trace. A group that the trace joined later may lack it.
-func (r *explainer) findLateMark(ctx context.Context, trace model.TraceKey, evidence windowEvidence) (bool, error) {
-	keys := slices.Clip(query.TakePrefix(evidence.groups, maxExplainedRecordCount))
-	for _, membership := range query.TakePrefix(evidence.kept, maxExplainedRecordCount) {
-		keys = append(keys, membership.Member.Record)
-	}
-	for _, key := range keys {
-		hasMark, err := r.Registry.HasLateMark(ctx, registry.Member{Record: key, Trace: trace})
-		if hasMark || err != nil {
-			return hasMark, err
-		}
-	}
-	return false, nil
 }
 
 // describeOutcome sets the status and the summary of window, which has its records. kept may be nil.

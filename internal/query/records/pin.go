@@ -83,7 +83,7 @@ func (r *pinner) pinCurrentWindow(
 	}
 	for index := 0; index < len(memberships) && err == nil && trace.Start == 0; index++ {
 		if stored := memberships[index].Member.Trace; starts.Contains(stored.Start) {
-			trace, err = r.pinWindow(ctx, stored, true)
+			trace, err = r.pinStoredWindow(ctx, stored, memberships)
 		}
 	}
 	if err == nil && trace.Start == 0 {
@@ -112,21 +112,52 @@ func (r *pinner) pinRecoverableWindow(
 ) (pinned model.TraceKey, err error) {
 	for index := 0; index < len(known.Windows) && err == nil && pinned.Start == 0; index++ {
 		if trace := (model.TraceKey{ID: id, Start: known.Windows[index].Start}); starts.Contains(trace.Start) {
-			// A linked trace needs a record of its own, because its group may be truncated or expire earlier.
-			pinned, err = r.pinWindow(ctx, trace, slices.ContainsFunc(memberships, func(m registry.Membership) bool {
-				return m.Member.Trace == trace && (m.IsRepresentative || m.IsKept)
-			}))
+			source := registry.FromLogs
+			if hasOwnRecord(memberships, trace) {
+				source = registry.FromOwnRecord
+			}
+			pinned, err = r.pinWindow(ctx, trace, source)
 		}
 	}
 	return pinned, err
 }
 
+// hasOwnRecord is false for a linked trace, whose group may be truncated or expire earlier.
+func hasOwnRecord(memberships []registry.Membership, trace model.TraceKey) bool {
+	return slices.ContainsFunc(memberships, func(m registry.Membership) bool {
+		return m.Member.Trace == trace && (m.IsRepresentative || m.IsKept)
+	})
+}
+
+// pinStoredWindow is pinWindow for a trace of memberships that the logs have released.
+func (r *pinner) pinStoredWindow(
+	ctx context.Context, trace model.TraceKey, memberships []registry.Membership,
+) (model.TraceKey, error) {
+	if hasOwnRecord(memberships, trace) || trace.Start < r.State.GetExpiryHorizon() {
+		return r.pinWindow(ctx, trace, registry.FromOwnRecord)
+	}
+	if err := r.State.RequireFormat(model.FormatVersion7, "pinning a linked trace after the lookback"); err != nil {
+		return model.TraceKey{}, query.NewError(http.StatusBadRequest, "%v", err)
+	}
+	for _, erasure := range r.State.Erasures.ListErasures() {
+		// The erasure could select the trace after it has been copied to a pack that it does not examine.
+		if erasure.IsSearching() && trace.Start < erasure.Time {
+			return model.TraceKey{}, query.NewError(http.StatusServiceUnavailable,
+				"trace %s cannot be copied from its group while erasure %d selects its traces: try again later",
+				trace.ID, erasure.Number)
+		}
+	}
+	return r.pinWindow(ctx, trace, registry.FromGroup)
+}
+
 // pinWindow returns trace, or the zero key if it cannot be pinned.
-func (r *pinner) pinWindow(ctx context.Context, trace model.TraceKey, isStored bool) (model.TraceKey, error) {
+func (r *pinner) pinWindow(
+	ctx context.Context, trace model.TraceKey, source registry.PinSource,
+) (model.TraceKey, error) {
 	if trace.Start < r.State.GetExpiryHorizon() {
 		return model.TraceKey{}, nil
 	}
-	isPinned, err := r.Registry.PinTrace(ctx, trace, isStored)
+	isPinned, err := r.Registry.PinTrace(ctx, trace, source)
 	r.RecordProgress()
 	if !isPinned {
 		return model.TraceKey{}, err
@@ -158,10 +189,9 @@ func (r *pinner) pinLateSpans(ctx context.Context, trace model.TraceKey, arrival
 }
 
 func (r *pinner) waitUntilStored(ctx context.Context, trace model.TraceKey) (api.TraceState, error) {
-	isTrace := func(membership registry.Membership) bool { return membership.Member.Trace == trace }
 	for deadline := time.Now().Add(storeTimeout); time.Now().Before(deadline); {
 		memberships, err := r.FindTrace(ctx, trace.ID)
-		if err != nil || slices.ContainsFunc(memberships, isTrace) {
+		if err != nil || hasOwnRecord(memberships, trace) {
 			return api.StoredTrace, err
 		}
 		if err := host.Sleep(ctx, storePollInterval); err != nil {

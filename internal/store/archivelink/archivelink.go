@@ -1,4 +1,4 @@
-// Package archivelink follows the unresolved links of stored groups into the archive.
+// Package archivelink follows the unresolved links of stored groups into the archive, and to older stored traces.
 //
 // It runs on the leader of each shard, in passes. A pass takes the groups that registry.ArchiveWork names, searches the
 // archive for the targets that their new members lack, stores those traces, and adds them in one commit. That commit
@@ -45,8 +45,13 @@ type Archive interface {
 	FetchTraces(ctx context.Context, locations []stream.TraceLocation, maxSize int) ([]stream.FetchedTrace, error)
 }
 
-// Budgets divides the budgets of a bucket among the shards. registry.Client implements it.
-type Budgets interface {
+// Shards divides the budgets of a bucket among the shards, and reads their traces. registry.Client implements it.
+type Shards interface {
+	FindStoredWindows(ctx context.Context, ids []model.TraceID) (map[model.TraceKey]registry.Membership, error)
+	SelectAbsentMembers(ctx context.Context, members []registry.Member) ([]bool, error)
+	CopyTraces(
+		ctx context.Context, writer *registry.Writer, traces []model.TraceKey, isErased func(model.TraceKey) (bool, error),
+	) (map[model.TraceKey]registry.CopiedTrace, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 }
 
@@ -56,8 +61,9 @@ type GroupEditor func(ctx context.Context, plan func(*registry.Writer) (registry
 
 // Config holds the dependencies of a Service.
 type Config struct {
+	// Archive is nil if this node has none.
 	Archive Archive
-	Budgets Budgets
+	Shards  Shards
 	// MatchLateSpans reports whether erasures select window by one of its late spans.
 	MatchLateSpans func(ctx context.Context, erasures *erasure.Set, window model.TraceKey) (bool, error)
 	View           state.View
@@ -80,10 +86,12 @@ func New(config Config) *Service {
 	factory := metric.NewFactory(config.Metrics, "flowdedup_archive_")
 	return &Service{
 		Config: config, searchSlot: semaphore.NewWeighted(1), fetchSlot: semaphore.NewWeighted(1),
-		lookupCount: factory.NewCounter("link_lookups_total", "Unresolved links that were searched for in the archive."),
+		lookupCount: factory.NewCounter("link_lookups_total",
+			"Unresolved links that were searched for in the archive and the shards."),
 		overBudgetCount: factory.NewCounter("links_over_budget_total",
 			"Unresolved links that were not searched for, because their bucket's budget was spent."),
-		memberCount: factory.NewCounter("linked_traces_total", "Members that groups have taken from the archive."),
+		memberCount: factory.NewCounter("linked_traces_total",
+			"Members that groups have taken from the archive or from older groups."),
 	}
 }
 
@@ -101,7 +109,7 @@ func (s *Service) RunShard(ctx context.Context, shard *registry.Shard, editGroup
 			err = p.run(ctx, editGroups)
 		}
 		if err != nil && ctx.Err() == nil {
-			s.Logger.Warn("cannot follow links into the archive", "shard", p.shardID, "error", err)
+			s.Logger.Warn("cannot follow links to archived or stored traces", "shard", p.shardID, "error", err)
 		}
 		if err != nil || len(p.finishedWork) == 0 {
 			if err := host.Sleep(ctx, p.periodLength/pollsPerPeriod); err != nil {
@@ -119,7 +127,8 @@ type pass struct {
 	current      *state.State
 	periodLength time.Duration
 	sweep        *sweep
-	// readTo is the time before which the archive has the arrivals, and the link worker has followed the windows.
+	// readTo is the time before which the archive, or else the shards, have the arrivals, and the link worker has followed
+	// the windows.
 	readTo       model.Time
 	finishedWork [][]byte
 	groups       []*group
@@ -130,6 +139,8 @@ type pass struct {
 	overBudgetLinks int
 	// locations has the traces that the pass has stored.
 	locations map[model.TraceKey]registry.Location
+	// storedWindows has the windows of the links' targets that the shards had before the pass.
+	storedWindows map[model.TraceKey]registry.Membership
 }
 
 // group is one record's part of a pass.
@@ -147,6 +158,8 @@ type link struct {
 	sourceStarts []model.Time
 	// allSourceStarts is sourceStarts at the start of the search.
 	allSourceStarts []model.Time
+	// sources has those members, and is empty for a deferred link.
+	sources []model.TraceKey
 	// isDirect is true if one of the members is the representative.
 	isDirect bool
 	// windows has those that the link means, the latest first.
@@ -158,7 +171,10 @@ type link struct {
 }
 
 func (p *pass) run(ctx context.Context, editGroups GroupEditor) error {
-	for _, step := range []func(context.Context) error{p.reserveLookups, p.findTargets, p.storeTargets} {
+	p.locations = map[model.TraceKey]registry.Location{}
+	for _, step := range []func(context.Context) error{
+		p.reserveLookups, p.findTargets, p.findStoredTargets, p.storeTargets, p.copyStoredTargets,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}

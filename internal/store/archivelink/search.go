@@ -28,6 +28,9 @@ func (p *pass) findTargets(ctx context.Context) error {
 			pending, l.allSourceStarts = append(pending, l), l.sourceStarts
 		}
 	}
+	if !p.current.Archive.IsEnabled() {
+		return nil
+	}
 	lookback := p.current.Settings.Lookback
 	getEnd := func(l *link) model.Time { return l.getLatestSource().Add(lookback) + 1 }
 	end := p.getSearchEnd()

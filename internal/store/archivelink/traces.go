@@ -36,12 +36,11 @@ type target struct {
 // storeTargets stores the windows of the links, and sets locations for those that have all their spans. No group has
 // them yet. A trace is stored anew even if the shard has it, because that copy may expire first.
 func (p *pass) storeTargets(ctx context.Context) error {
-	targets := p.listTargets()
+	targets := slices.DeleteFunc(p.listTargets(), func(t *target) bool { return len(t.remaining) == 0 })
 	if len(targets) == 0 {
 		return nil
 	}
-	p.locations = make(map[model.TraceKey]registry.Location, len(targets))
-	storer := &storer{pass: p, writer: p.shard.NewArchiveWriter(max(p.View.GetTime(), p.readTo))}
+	storer := &storer{pass: p, writer: p.newWriter()}
 	for positionCount := maxFetchPositions; len(targets) > 0; {
 		storedCount, err := storer.storeBatch(ctx, targets, positionCount)
 		switch unread, isPartial := errors.AsType[*state.UnreadArchiveError](err); {
@@ -58,6 +57,10 @@ func (p *pass) storeTargets(ctx context.Context) error {
 	return storer.writer.Commit(ctx, registry.Outcome{})
 }
 
+func (p *pass) newWriter() *registry.Writer {
+	return p.shard.NewArchiveWriter(max(p.View.GetTime(), p.readTo))
+}
+
 // listTargets returns the distinct windows of the links in order of start, in which they share most requests.
 func (p *pass) listTargets() []*target {
 	targets := map[model.TraceKey]*target{}
@@ -65,7 +68,9 @@ func (p *pass) listTargets() []*target {
 		for _, l := range g.links {
 			for _, window := range l.windows {
 				key := model.TraceKey{ID: l.target, Start: window.Start}
-				targets[key] = &target{TraceKey: key, window: window, remaining: window.Positions}
+				if targets[key] == nil || len(window.Positions) > 0 {
+					targets[key] = &target{TraceKey: key, window: window, remaining: window.Positions}
+				}
 			}
 		}
 	}

@@ -20,16 +20,21 @@ const (
 
 // takeWork sets the groups and their links, from the work that is due.
 func (p *pass) takeWork(snapshot *registry.Snapshot) {
-	if !p.current.Archive.IsEnabled() {
+	hasArchive := p.current.Archive.IsEnabled()
+	switch sealedTo := snapshot.State.GetSealedTo(); {
+	case hasArchive && p.Archive != nil:
+		p.readTo = min(p.current.Archive.Cursor, sealedTo).Truncate(periodsPerRound * p.periodLength)
+	case !hasArchive && p.current.AllowsFormat(model.FormatVersion7):
+		p.readTo = min(p.current.Cursor, sealedTo).Truncate(p.periodLength)
+	default:
 		return
 	}
 	p.shardID = snapshot.State.Progress.Shard
-	p.readTo = min(p.current.Archive.Cursor, snapshot.State.GetSealedTo()).Truncate(periodsPerRound * p.periodLength)
 	var records []registry.RecordKey
 	for _, work := range snapshot.ListArchiveWork(p.readTo, maxPassRecords) {
 		p.finishedWork, records = append(p.finishedWork, work.Key), append(records, work.Records...)
 	}
-	if len(p.finishedWork) == 0 && p.readTo > 0 {
+	if len(p.finishedWork) == 0 && p.readTo > 0 && hasArchive {
 		p.takeDeferredLinks(snapshot)
 		return
 	}
@@ -76,6 +81,7 @@ func (p *pass) addGroup(
 				g.links = append(g.links, links[target])
 			}
 			links[target].sourceStarts = append(links[target].sourceStarts, member.Start)
+			links[target].sources = append(links[target].sources, member)
 		}
 		g.progress.MemberCount++
 	}
@@ -117,7 +123,7 @@ func (p *pass) reserveLookups(ctx context.Context) error {
 
 // reserveBudget returns how much of count the budget with the key bucket grants to the shard, which has used usedCount.
 func (p *pass) reserveBudget(ctx context.Context, bucket model.Time, usedCount, count, limit int) (int, error) {
-	grantedCount, err := p.Budgets.ReserveBudget(ctx,
+	grantedCount, err := p.Shards.ReserveBudget(ctx,
 		registry.Reservation{Bucket: bucket, Shard: p.shardID, Count: usedCount + count, Limit: limit})
 	return max(grantedCount-usedCount, 0), err
 }

@@ -36,7 +36,7 @@ func (a *archive) FindWindows(
 	windows := map[model.TraceID][]assembly.Window{}
 	for _, id := range ids {
 		windows[id] = slices.DeleteFunc(slices.Clone(a.windows[id]),
-			func(found assembly.Window) bool { return !starts.Contains(found.Start) })
+			func(found assembly.Window) bool { return !starts.Contains(found.Start) || found.Start < a.archiveFrom })
 	}
 	return windows, a.injectFault(ctx)
 }
@@ -64,7 +64,8 @@ func (a *archive) FetchTraces(
 
 // setArchiveCursor enables the archive.
 func (f *fixture) setArchiveCursor(cursor model.Time) {
-	f.EditState(func(current *state.State) { current.Archive = &state.Archive{From: origin, Cursor: cursor} })
+	from := max(origin, f.pipeline.archiveFrom)
+	f.EditState(func(current *state.State) { current.Archive = &state.Archive{From: from, Cursor: cursor} })
 }
 
 // followArchivedLinks lets the archive catch up, and runs until no work for it remains.

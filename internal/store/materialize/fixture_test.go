@@ -49,7 +49,7 @@ func startFixture(t *testing.T, seed uint64, p *pipeline) *fixture {
 			Metadata: f, Logger: instance.Logger, Metrics: metrics, MemoryBudget: p.memoryBudget,
 			FlushExport: p.flushExport, ShapeIndexBudget: p.shapeIndexBudget,
 			Disk: instance.Host.Disk, ScratchDirectory: "scratch", ArchiveLinks: archivelink.New(archivelink.Config{
-				Archive: &archive{p}, Budgets: registry.NewClient(instance.Transport, f), View: f, Logger: instance.Logger,
+				Archive: &archive{p}, Shards: registry.NewClient(instance.Transport, f), View: f, Logger: instance.Logger,
 				Metrics: metrics,
 			}),
 		})

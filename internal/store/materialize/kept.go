@@ -39,7 +39,18 @@ func (w *worker) storeKeptClaims(ctx context.Context, batch *claimBatch) error {
 	if err := w.findKeptWindows(ctx, batch); err != nil {
 		return err
 	}
-	batch.writer = w.shard.NewWriter(getNewestStart(batch.windows), batch.outcome.Finished...)
+	// No erasure has frozen the packs at the anchor of a task.
+	packTime := getNewestStart(batch.windows)
+	for _, task := range batch.outcome.Finished {
+		packTime = max(packTime, task.Anchor)
+	}
+	batch.writer = w.shard.NewWriter(packTime, batch.outcome.Finished...)
+	missing, err := w.config.Shards.PutKeptCopies(ctx, batch.writer, batch.lost)
+	if err != nil {
+		return err
+	}
+	w.lostTraces.Add(float64(len(missing)))
+	batch.lost = missing
 	largeIndexes, err := w.storeTraces(ctx, w.keptFetcher, batch.windows, batch.writer, batch.addTrace)
 	if err != nil {
 		return err
@@ -69,7 +80,6 @@ func (w *worker) findKeptWindows(ctx context.Context, batch *claimBatch) error {
 	batch.claims = slices.DeleteFunc(batch.claims, func(claim registry.Member) bool {
 		found := table.getWindow(claim.Trace)
 		if found.Window == nil {
-			w.lostTraces.Inc()
 			batch.lost = append(batch.lost, claim)
 		} else {
 			found.isOnlyKept = true

@@ -18,7 +18,7 @@ import (
 )
 
 func (f *fixture) pinTrace(pinned *trace) bool {
-	isPinned, err := f.Client.PinTrace(f.t.Context(), pinned.TraceKey, false)
+	isPinned, err := f.Client.PinTrace(f.t.Context(), pinned.TraceKey, registry.FromLogs)
 	require.NoError(f.t, err)
 	return isPinned
 }

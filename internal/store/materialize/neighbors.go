@@ -44,10 +44,11 @@ func (t *traversal) followOutgoing(ctx context.Context, current *level) error {
 	if err := t.locateNodes(current); err != nil {
 		return err
 	}
-	// A trace from before the reach was added over a provisional edge, and all its links are such edges.
+	// A trace from before the reach is pinned, or was added over a provisional edge, and all its links are such edges.
 	from := t.getReach(current).From
 	nodes := slices.DeleteFunc(slices.Clone(current.nodes), func(n *node) bool {
-		return n.trace.Start < from || len(n.linkTargets) == 0 && n.location == registry.Location{}
+		return n.trace.Start < from && current.queue != registry.DirectLinks ||
+			len(n.linkTargets) == 0 && n.location == registry.Location{}
 	})
 	// lists has the link targets of the first of nodes, and locations the locations of the others.
 	lists, locations := listTargetSources(nodes, current.hasLinkTargets)

@@ -108,6 +108,8 @@ type pipeline struct {
 	incoming map[model.TraceID][]assembly.IncomingLink
 	lookback model.Time
 	view     state.View
+	// archiveFrom, unless zero, is the start of the archive.
+	archiveFrom model.Time
 
 	mutex                 sync.Mutex
 	random                *rand.Rand

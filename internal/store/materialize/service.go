@@ -72,18 +72,18 @@ type Streams interface {
 type Shards interface {
 	subsetsearch.Shards
 	ListMemberships(ctx context.Context, ids ...model.TraceID) ([]registry.Membership, error)
+	PutKeptCopies(ctx context.Context, writer *registry.Writer, claims []registry.Member) ([]registry.Member, error)
 	ReserveBudget(ctx context.Context, reservation registry.Reservation) (grantedCount int, err error)
 	GetRecords(ctx context.Context, keys []registry.RecordKey, detail registry.Detail) ([]*registry.Record, error)
 }
 
 // Config configures a Service.
 type Config struct {
-	Registry *registry.Service
-	Shards   Shards
-	Index    Index
-	Streams  Streams
-	Metadata state.View
-	// ArchiveLinks is nil without an archive.
+	Registry     *registry.Service
+	Shards       Shards
+	Index        Index
+	Streams      Streams
+	Metadata     state.View
 	ArchiveLinks *archivelink.Service
 	// MemoryBudget sizes the fetches and the link plans, in bytes. Larger ones read each request fewer times.
 	MemoryBudget int64
@@ -226,11 +226,9 @@ func (w *worker) leadShard(ctx context.Context) {
 	})
 	startWorker("kept", w.runKeptClaims)
 	startWorker("links", w.runLinks)
-	if w.config.ArchiveLinks != nil {
-		startWorker("archive links", func(ctx context.Context) error {
-			return w.config.ArchiveLinks.RunShard(ctx, w.shard, w.editGroups)
-		})
-	}
+	startWorker("archive links", func(ctx context.Context) error {
+		return w.config.ArchiveLinks.RunShard(ctx, w.shard, w.editGroups)
+	})
 	startWorker("shape index", w.runShapeIndex)
 	startWorker("novelty", w.runNovelty)
 	startWorker("search index", func(ctx context.Context) error {

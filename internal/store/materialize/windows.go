@@ -44,8 +44,14 @@ func (w *worker) clampRange(times model.TimeRange) (model.TimeRange, bool) {
 
 // lookupWindows returns the windows of ids, which may have duplicates, that opened in starts.
 func (w *worker) lookupWindows(ctx context.Context, ids []model.TraceID, starts model.TimeRange) (windowTable, error) {
-	starts, isAvailable := w.clampRange(starts)
-	if !isAvailable || len(ids) == 0 {
+	starts, _ = w.clampRange(starts)
+	return w.lookupRetainedWindows(ctx, ids, starts)
+}
+
+func (w *worker) lookupRetainedWindows(
+	ctx context.Context, ids []model.TraceID, starts model.TimeRange,
+) (windowTable, error) {
+	if starts.From >= starts.To || len(ids) == 0 {
 		return windowTable{}, nil
 	}
 	table, distinct := make(windowTable, len(ids)), make([]model.TraceID, 0, len(ids))
@@ -68,7 +74,9 @@ func (w *worker) lookupMembers(ctx context.Context, members []registry.Member) (
 		ids[index] = member.Trace.ID
 		starts = model.TimeRange{From: min(starts.From, member.Trace.Start), To: max(starts.To, member.Trace.Start+1)}
 	}
-	return w.lookupWindows(ctx, ids, starts)
+	// A pin can be for a window that closed a lookback ago.
+	starts.From = max(starts.From, w.config.Metadata.GetState().GetLookbackStart())
+	return w.lookupRetainedWindows(ctx, ids, starts)
 }
 
 func getNewestStart(windows []window) (start model.Time) {

@@ -8,8 +8,8 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-// With an archive, each commit that gives groups new members or links also writes a row that names those groups. The
-// leader later searches the archive for their unresolved links. These rows hold no cursor, so nothing waits for them.
+// Each commit that gives groups new members or links also writes a row that names those groups. The leader later
+// searches the archive and the shards for their unresolved links. These rows hold no cursor, so nothing waits for them.
 
 // archivePackQueue is the Writer.packQueue of traces from the archive. No task has it.
 const archivePackQueue Queue = math.MaxInt8
@@ -42,7 +42,7 @@ func (w *Writer) PutArchiveWork(after model.Time, records []RecordKey) {
 
 // addArchiveWork names the groups that get links or members with the writer's last command, which has body.
 func (w *Writer) addArchiveWork(body *update) {
-	if !w.shard.view.GetState().Archive.IsEnabled() {
+	if current := w.shard.view.GetState(); !current.Archive.IsEnabled() && !current.AllowsFormat(model.FormatVersion7) {
 		return
 	}
 	var records []RecordKey

@@ -43,35 +43,80 @@ func (s *rowSnapshot) getRoles(record RecordKey) (isRepresentative, isKept bool)
 	return !isKept, isKept
 }
 
+// PinSource is the place from which the kept record of a pin gets its spans.
+type PinSource uint8
+
+// The sources.
+const (
+	FromLogs PinSource = iota
+	// FromOwnRecord needs no kept record, because the trace is already stored until its bucket expires.
+	FromOwnRecord
+	// FromGroup copies a linked trace that the logs have released. It needs model.FormatVersion7.
+	FromGroup
+)
+
 // pin is the body of a pinCommand.
 type pin struct {
 	Trace model.TraceKey
-	// IsStored omits the kept record, for a trace that is no longer recoverable.
+	// IsStored stands for FromOwnRecord, and IsCopied for FromGroup.
 	IsStored bool
+	IsCopied bool `cbor:",omitempty"`
+	// CountsFromClose starts the lookback at the close of the window. It needs model.FormatVersion7.
+	CountsFromClose bool `cbor:",omitempty"`
 }
 
-// PinTrace lists trace under PinnedLabel and, unless isStored, enqueues it. It returns false, and has no effect, if the
-// spans may have been released or the bucket has expired.
-func (c *Client) PinTrace(ctx context.Context, trace model.TraceKey, isStored bool) (isPinned bool, err error) {
-	result, err := c.proposeCommand(ctx, trace.GetKeptShard(len(c.shards)), pinCommand, pin{trace, isStored})
+// PinTrace lists trace under PinnedLabel and, unless source is FromOwnRecord, enqueues it. It returns false, and has no
+// effect, if the bucket has expired, or if source is FromLogs and the spans may have been released.
+func (c *Client) PinTrace(ctx context.Context, trace model.TraceKey, source PinSource) (isPinned bool, err error) {
+	result, err := c.proposeCommand(ctx, trace.GetKeptShard(len(c.shards)), pinCommand, pin{
+		Trace: trace, IsStored: source == FromOwnRecord, IsCopied: source == FromGroup,
+		CountsFromClose: c.view.GetState().AllowsFormat(model.FormatVersion7),
+	})
 	return result.GrantedCount > 0, err
 }
 
 func (m *machine) pinTrace(body pin) commandResult {
 	start, anchor := body.Trace.Start, max(body.Trace.Start, m.State.Progress.Cursor)
+	recoverableFrom := anchor.Add(-m.settings.Lookback)
+	if body.CountsFromClose {
+		recoverableFrom = recoverableFrom.Add(-m.settings.Window)
+	}
 	switch rowKey := getLabelPrefix(PinnedLabel).addTrace(body.Trace); {
 	case start < m.State.ExpiredBefore:
 		return commandResult{}
-	case m.hasRow(rowKey):
+	case m.hasRow(rowKey) && !body.IsCopied:
 	case body.IsStored:
 		m.batch.Set(rowKey, nil)
-	case start < anchor.Add(-m.settings.Lookback):
+	case start < recoverableFrom && !body.IsCopied:
 		return commandResult{}
 	default:
 		m.batch.Set(rowKey, nil)
 		m.enqueueKeptTraces(anchor, []model.TraceKey{body.Trace})
 	}
 	return commandResult{GrantedCount: 1}
+}
+
+// PutKeptCopies adds the records of those of claims, from KeptClaims, whose traces a shard has, and returns the others.
+func (c *Client) PutKeptCopies(ctx context.Context, writer *Writer, claims []Member) (missing []Member, _ error) {
+	if len(claims) == 0 || !c.view.GetState().AllowsFormat(model.FormatVersion7) {
+		return claims, nil
+	}
+	traces := make([]model.TraceKey, len(claims))
+	for index, claim := range claims {
+		traces[index] = claim.Trace
+	}
+	copies, err := c.CopyTraces(ctx, writer, traces, nil)
+	for _, claim := range claims {
+		if copied, isCopied := copies[claim.Trace]; isCopied {
+			writer.PutRepresentative(Representative{
+				Record: claim.Record, Trace: StoredTrace{TraceKey: claim.Trace, Location: copied.Location},
+				SpanCount: copied.SpanCount, LinkTargets: copied.LinkTargets,
+			})
+		} else {
+			missing = append(missing, claim)
+		}
+	}
+	return missing, err
 }
 
 func (m *machine) enqueueKeptTraces(anchor model.Time, traces []model.TraceKey) {

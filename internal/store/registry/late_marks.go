@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"slices"
 	"sort"
 
 	"flowdedup/internal/cluster/consensus"
@@ -17,9 +18,15 @@ func (s *Shard) MarkLateTraces(ctx context.Context, traces []model.TraceKey) err
 	return err
 }
 
-// HasLateMark reports whether the shard of member.Record has recorded that member.Trace has late spans.
-func (c *Client) HasLateMark(ctx context.Context, member Member) (bool, error) {
-	return callShard(ctx, c, hasLateMarkMethod, c.getShard(member.Record), member.Trace)
+// HasLateMark reports whether a shard has recorded that trace has late spans. A copy of trace can outlive the groups of
+// that shard.
+func (c *Client) HasLateMark(ctx context.Context, trace model.TraceKey) (bool, error) {
+	hasMarks := make([]bool, len(c.shards))
+	err := c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
+		hasMarks[shard], err = callShard(ctx, c, hasLateMarkMethod, shard, trace)
+		return err
+	})
+	return slices.Contains(hasMarks, true), err
 }
 
 func (m *machine) markLateTraces(traces []model.TraceKey) commandResult {

@@ -65,6 +65,8 @@ func New(config Config) *Service {
 	handleRead(s, t, listAdditionsMethod, (*Snapshot).listAdditions)
 	handleRead(s, t, getTracesMethod, (*Snapshot).getTraces)
 	handleRead(s, t, getRepresentativesMethod, (*Snapshot).getRepresentatives)
+	handleRead(s, t, getCopySourcesMethod, (*Snapshot).getCopySources)
+	handleRead(s, t, selectAbsentMethod, (*Snapshot).selectAbsentMembers)
 	handleRead(s, t, getTracePartMethod, (*Snapshot).getTracePart)
 	handleRead(s, t, listTracesMethod, (*Snapshot).listMemberTraces)
 	handleUnqueuedRead(s, t, getRuleCountsMethod, (*Snapshot).getRuleCounts)

@@ -1,0 +1,39 @@
+# Links and pins could not use a trace that was already stored
+
+Model testers found both on real processes, without faults.
+
+| Symptom | Cause |
+|---|---|
+| A refund's record listed its stored payment in `unresolved_links` (`link_to_stored_trace_stays_unresolved`) | Targets came only from the logs within `lookback`, or from the archive |
+| A pinned refund disappeared with the older group of its payment (`pinned_linked_trace_expires_early`) | After the lookback, a pin of any stored trace wrote only its list entry |
+| For one `window` after the lookback, `trace` read a repeat that `pin` refused | The pin counted the lookback from the window's start |
+
+Invariant: a record holds its own copy of each trace that it needs, and any shard can be the source.
+
+## Fix
+
+- `registry.Client.CopyTraces` copies stored traces into a writer, as reads show them, so without erased content. A trace in a lost block is skipped.
+- The passes that follow links into the archive now run without an archive too. They choose among the archived and the stored windows, and copy those that the archive does not supply. They keep their budget, and hold no cursor.
+- A pin of a released linked trace enqueues a claim, which is served by a copy. While an erasure still searches for late spans, such a pin gets 503, because the copy could escape it.
+- `explain` asks every shard for a trace's late mark, because a copy can outlive the group that has it.
+
+All of it needs format version 7.
+
+## What failed
+
+Taking the latest stored window of the target's ID was wrong on 2 of 12 seeds of `TestGroupsWithPostponedMembersCoverGuaranteedReach`. A later window had been dropped as a repeat, and the link worker knew it when
+the source opened, but it was released before the pass. That knowledge survives in the other direction: the source is missing from the stored window's first group. The pass now checks this.
+
+## Still open
+
+A source joins the groups of an older stored window if the window that it means was dropped and is forgotten, even with an archive (`TestSourceJoinsNoStoredWindowThatAnArchivedOneSupersedes`). Without an archive, nothing knows the later window.
+With one, every such link would need a search of all periods between the two traces, on the path that sealing waits for. Members cannot be removed afterwards.
+
+## Cost
+
+A group with an old stored target stores that trace again, and so can keep it beyond the retention of its first bucket. Each commit of links writes 24 bytes for each group.
+
+## Tests
+
+`TestStoredTargetsAndTheirLinksJoinWithoutAnArchiveAndOutliveTheirBuckets`, `TestStoredWindowJoinsOnlyIfTheLinkMeansIt`, `TestNoLinkStaysUnresolvedWhoseWindowIsStored` (seeded),
+`TestPinOfAReleasedLinkedTraceOutlivesItsGroup`, `TestTraceCanBePinnedUntilALookbackAfterItsWindowHasClosed` and `TestLinksAndPinsCopyStoredTracesWholeAndErasuresReachTheCopies`.
