@@ -78,6 +78,16 @@ func (e *Expiry) AddGap(gap model.TimeRange) {
 	e.Gaps = gaps
 }
 
+// SkipGap returns the end of the gap that contains t, or else t.
+func (e *Expiry) SkipGap(t model.Time) model.Time {
+	for _, gap := range e.Gaps {
+		if gap.Contains(t) {
+			t = gap.To
+		}
+	}
+	return t
+}
+
 // SubtractAge returns the latest time that has reached age at now.
 func (e *Expiry) SubtractAge(now model.Time, age time.Duration) model.Time {
 	moment := now.Add(-age)

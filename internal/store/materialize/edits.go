@@ -33,7 +33,7 @@ func (w *worker) editGroups(ctx context.Context, plan func(*registry.Writer) (re
 		return err
 	}
 	for _, trace := range outcome.Links.Traces {
-		l.filter.addID(trace.ID)
+		l.filter.AddID(trace.ID)
 	}
 	l.editError = l.commitOutcome(ctx, writer, outcome)
 	return l.editError

@@ -193,7 +193,7 @@ func (l *linkWorker) finishLargeTask(ctx context.Context, task registry.Task, tr
 		}
 	}
 	if trace != nil {
-		l.filter.addID(key.ID)
+		l.filter.AddID(key.ID)
 		links.Traces = registry.StoredTraces{{TraceKey: key, Location: trace.location}}
 		if err := l.addLargeMembers(links, task); err != nil {
 			return err

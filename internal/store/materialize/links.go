@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/store/memberfilter"
 	"flowdedup/internal/store/registry"
 )
 
@@ -44,7 +45,7 @@ type linkWorker struct {
 	editError error
 	// cursor is registry.ShardState.LinkCursor. A traversal considers the windows that opened before it.
 	cursor    model.Time
-	filter    memberFilter
+	filter    memberfilter.Filter
 	cache     lookupCache
 	predictor predictor
 	sample    groupSample
@@ -181,4 +182,9 @@ func (l *linkWorker) commitOutcome(ctx context.Context, writer *registry.Writer,
 	outcome.Links.Version = l.version
 	l.version++
 	return writer.Commit(ctx, outcome)
+}
+
+// getFilterLimit returns the number of IDs for which the shard's part of the memory budget suffices.
+func (w *worker) getFilterLimit() int {
+	return max(int(w.config.MemoryBudget/2/int64(w.ledShardCount.Load())), memberfilter.MinLimit)
 }

@@ -31,7 +31,7 @@ func (t *traversal) lookupPlacements(snapshot *registry.Snapshot, ids []model.Tr
 	}
 	for index := 0; index < len(missing) && len(missing) < limit; index++ {
 		for _, id := range t.cache.listLinkedIDs(missing[index], limit-len(missing)) {
-			if t.filter.mayContain(id) {
+			if t.filter.MayContain(id) {
 				addID(id)
 			}
 		}

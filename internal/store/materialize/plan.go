@@ -231,7 +231,7 @@ func (t *traversal) storeAdditions(ctx context.Context) (writer *registry.Writer
 		if trace := entries[number].getKey(); isPlanned[number] {
 			indexes[number] = len(links.Traces)
 			links.Traces = append(links.Traces, registry.StoredTrace{TraceKey: trace, Location: locations[number]})
-			t.filter.addID(trace.ID)
+			t.filter.AddID(trace.ID)
 		}
 	}
 	return writer, indexes, err

@@ -64,7 +64,8 @@ func (l *linkWorker) advanceCursor(ctx context.Context, to model.Time) error {
 }
 
 // matchBuckets enqueues the members to which the windows that opened in starts link. A task's anchor is in the bucket
-// of the first such window, so that it delays no earlier bucket of a backlog.
+// of the first such window, so that it delays no earlier bucket of a backlog. A stop of the cluster counts as
+// one bucket.
 func (s *linkScan) matchBuckets(ctx context.Context, starts model.TimeRange) error {
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(maxConcurrentScans)
@@ -72,10 +73,11 @@ func (s *linkScan) matchBuckets(ctx context.Context, starts model.TimeRange) err
 	filter, previous := s.filter, make(chan struct{})
 	close(previous)
 	for from := s.starts.From; starts.From < starts.To; from = starts.From {
-		part := model.TimeRange{From: starts.From, To: min(s.settings.GetBucket(starts.From).To, starts.To)}
+		lastBucket := s.settings.GetBucket(s.config.Metadata.GetState().Expiry.SkipGap(starts.From))
+		part := model.TimeRange{From: starts.From, To: min(lastBucket.To, starts.To)}
 		anchor, predecessor, done := from, previous, make(chan struct{})
 		scans.Go(func() error {
-			err := s.config.Index.VisitLinkTargets(ctx, part, filter.mayContain, func(targets []model.TraceID) error {
+			err := s.config.Index.VisitLinkTargets(ctx, part, filter.MayContain, func(targets []model.TraceID) error {
 				if err := notify.Wait(ctx, predecessor); err != nil {
 					return err
 				}
@@ -103,7 +105,7 @@ func (s *linkScan) matchTargets(ctx context.Context, anchor model.Time, targets 
 			if len(s.seenTargets) >= s.getPlanLimit() {
 				clear(s.seenTargets)
 			}
-			if target := targets[0]; s.filter.mayContain(target) && !s.seenTargets[target] {
+			if target := targets[0]; s.filter.MayContain(target) && !s.seenTargets[target] {
 				s.seenTargets[target], ids = true, append(ids, target)
 			}
 		}

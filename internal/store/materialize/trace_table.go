@@ -79,7 +79,7 @@ func (t *traversal) prepareEdges(snapshot *registry.Snapshot, edges []edgeSet) {
 			number, isKnown := table.numbers[candidate.getKey()]
 			if !isKnown {
 				number, table.entries = len(table.entries), append(table.entries, tableEntry{window: candidate.window})
-				if table.numbers[candidate.getKey()] = number; candidate.isStored || t.filter.mayContain(candidate.id) {
+				if table.numbers[candidate.getKey()] = number; candidate.isStored || t.filter.MayContain(candidate.id) {
 					ids, numbers = append(ids, candidate.id), append(numbers, number)
 				}
 				if candidate.isStored {
@@ -104,6 +104,6 @@ func (l *linkWorker) lookupTraces(snapshot *registry.Snapshot, ids []model.Trace
 			falsePositiveCount++
 		}
 	}
-	l.filter.recordFalsePositives(snapshot, falsePositiveCount, l.getFilterLimit())
+	l.filter.RecordFalsePositives(snapshot, falsePositiveCount, l.getFilterLimit())
 	return results
 }

@@ -52,7 +52,7 @@ func (t *traversal) runTasks(ctx context.Context, tasks []registry.Task, isFront
 			t.plan.Links.Activated = append(t.plan.Links.Activated, task.ID)
 			task.ID = task.ID.GetActivatedID()
 			for _, member := range task.Members {
-				t.filter.addID(member.Trace.ID)
+				t.filter.AddID(member.Trace.ID)
 			}
 		}
 		finished = append(finished, tasks[index].ID)

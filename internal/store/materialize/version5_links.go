@@ -130,7 +130,7 @@ func (t *traversal) followProvisionalEdges(ctx context.Context, current *level) 
 				if count := min(len(remaining), t.getEdgeLimit()-len(traces)); count > 0 {
 					edges, ids = append(edges, edgeSet{node: source, neighbors: make([]neighbor, count)}), append(ids, source.trace.ID)
 					traces, remaining = append(traces, remaining[:count]...), remaining[count:]
-				} else if source, nodes = nodes[0], nodes[1:]; t.filter.mayContain(source.trace.ID) {
+				} else if source, nodes = nodes[0], nodes[1:]; t.filter.MayContain(source.trace.ID) {
 					remaining = snapshot.ListProvisionalNeighbors(t.provisionalBuckets, source.trace)
 				}
 			}
@@ -164,7 +164,7 @@ func (t *traversal) unmarkProvisionalLeaves(edges []edgeSet) error {
 	var parentEdges []registry.Edge
 	for _, edge := range edges {
 		for index := range edge.neighbors {
-			if leaf := &edge.neighbors[index]; leaf.isLeaf && t.filter.mayContain(leaf.id) {
+			if leaf := &edge.neighbors[index]; leaf.isLeaf && t.filter.MayContain(leaf.id) {
 				candidates = append(candidates, leaf)
 				parentEdges = append(parentEdges, registry.Edge{From: leaf.getKey(), To: edge.node.trace})
 			}

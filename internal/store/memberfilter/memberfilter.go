@@ -1,4 +1,5 @@
-package materialize
+// Package memberfilter tells a link worker which trace IDs its shard cannot have.
+package memberfilter
 
 import (
 	"github.com/zeebo/xxh3"
@@ -9,16 +10,16 @@ import (
 )
 
 const (
-	// minFilterLimit is the number of IDs, of two bytes each, that a filter may hold under any memory budget.
-	minFilterLimit = 16 << 20
+	// MinLimit is the number of IDs, of two bytes each, that a filter may hold under any memory budget.
+	MinLimit = 16 << 20
 	// scansPerLookup is about how many members a build scans in the time of one index lookup.
 	scansPerLookup = 128
 )
 
-// memberFilter is a Bloom filter of the trace IDs in a shard's groups. A false positive costs one index lookup, and
+// Filter is a Bloom filter of the trace IDs in a shard's groups. A false positive costs one index lookup, and
 // pays for as much work on a build. So a shard without links never builds it, and no build delays the worker for long.
 // It is built again, without the expired IDs, when it has doubled.
-type memberFilter struct {
+type Filter struct {
 	// hashes is nil until the first build ends. The filter then matches every ID.
 	hashes bloom.Filter
 	// idCount and capacity are those of next if that is not nil.
@@ -28,9 +29,9 @@ type memberFilter struct {
 	nextSequence, endSequence uint64
 }
 
-// recordFalsePositives continues a build, if one is due, after count lookups that found nothing. A new filter has room
+// RecordFalsePositives continues a build, if one is due, after count lookups that found nothing. A new filter has room
 // for at most maxIDCount IDs.
-func (f *memberFilter) recordFalsePositives(snapshot *registry.Snapshot, count, maxIDCount int) {
+func (f *Filter) RecordFalsePositives(snapshot *registry.Snapshot, count, maxIDCount int) {
 	if count == 0 || f.next == nil && f.idCount < f.capacity {
 		return
 	}
@@ -39,7 +40,7 @@ func (f *memberFilter) recordFalsePositives(snapshot *registry.Snapshot, count, 
 		f.next, f.endSequence = bloom.NewFilter(min(f.capacity, maxIDCount)), state.NextSequence
 		f.nextSequence = snapshot.FindAddition(0)
 		for trace := range snapshot.IterateProvisionalTraces {
-			f.addID(trace.ID)
+			f.AddID(trace.ID)
 		}
 	}
 	end := min(f.nextSequence+uint64(count*scansPerLookup), f.endSequence)
@@ -53,7 +54,8 @@ func (f *memberFilter) recordFalsePositives(snapshot *registry.Snapshot, count, 
 	}
 }
 
-func (f *memberFilter) addID(id model.TraceID) {
+// AddID adds the ID of a new member.
+func (f *Filter) AddID(id model.TraceID) {
 	hash := xxh3.Hash(id[:])
 	for _, hashes := range [...]bloom.Filter{f.hashes, f.next} {
 		if hashes != nil {
@@ -63,11 +65,7 @@ func (f *memberFilter) addID(id model.TraceID) {
 	f.idCount++
 }
 
-func (f *memberFilter) mayContain(id model.TraceID) bool {
+// MayContain is false only if no group has id.
+func (f *Filter) MayContain(id model.TraceID) bool {
 	return f.hashes.MayContain(xxh3.Hash(id[:]))
-}
-
-// getFilterLimit returns the number of IDs for which the shard's part of the memory budget suffices.
-func (w *worker) getFilterLimit() int {
-	return max(int(w.config.MemoryBudget/2/int64(w.ledShardCount.Load())), minFilterLimit)
 }
