@@ -75,7 +75,8 @@ func (c *cluster) checkAttempt(target *server, body []byte, response loadgen.Res
 	c.logger.Debug("attempt",
 		"target", target.id, "arrival", response.ArrivalMs, "latency", latency, "error", response.Err)
 	isPrompt := response.Outcome == loadgen.OutcomeAcknowledged && latency <= maxHealthyLatency
-	if !isPrompt && target.isHealthySince(startTime) && !c.hasSeveralFaults(startTime) {
+	if !isPrompt && target.isHealthySince(startTime) && !c.hasSeveralFaults(startTime) &&
+		!target.isRestartingForRepair(startTime) {
 		failRun("availability: a request to the working node %s took %s: %v", target.id, latency, response.Err)
 	}
 	if response.Outcome == loadgen.OutcomeAcknowledged {
@@ -122,6 +123,15 @@ func (c *cluster) hasSeveralFaults(since time.Time) bool {
 // isHealthySince allows a client requestTimeout to notice that a connection from before a fault is broken.
 func (s *server) isHealthySince(moment time.Time) bool {
 	return !s.hasFault && s.lastFaultEnd.Add(2*requestTimeout).Before(moment)
+}
+
+// isRestartingForRepair reports whether s is stopping because it has found damage in its Raft store, or was restarted
+// for that reason shortly before moment. handleExit fails the run if there was no damage.
+func (s *server) isRestartingForRepair(moment time.Time) bool {
+	return s.isDamaged && (s.lastRepairStart.Add(2*requestTimeout).After(moment) ||
+		slices.ContainsFunc(s.ListFiles(), func(file simhost.File) bool {
+			return file.Path == dataDirectory+"/raft/pebble/CORRUPT"
+		}))
 }
 
 // hasSyncedCopy looks for body as sent, and for its request as a node or an agent encodes it.

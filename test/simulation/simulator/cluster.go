@@ -76,6 +76,8 @@ type server struct {
 	// damagedPaths lists the files with a flipped bit. lastDamageTime is when one of them last existed.
 	damagedPaths   []string
 	lastDamageTime time.Time
+	// lastRepairStart is when the node last started after it had stopped for damage.
+	lastRepairStart time.Time
 	// hasDiskFault and isDamaged permit the node to exit with an error.
 	hasDiskFault, isDamaged bool
 	// isRetired is true once the server is being removed from the cluster.
@@ -186,6 +188,9 @@ func (s *server) handleExit(exited *process, err error, isRequested bool) {
 		time.Sleep(drawDuration(500*time.Millisecond, 2*time.Second))
 		for s.hasFault && !s.hasDiskFault {
 			time.Sleep(time.Second)
+		}
+		if pebble.IsCorruptionError(err) {
+			s.lastRepairStart = time.Now()
 		}
 		s.startNode()
 	}
