@@ -176,7 +176,16 @@ func (n *Node) recordWitnessCopy(clusterID, version uint64) {
 	}
 }
 
-// HasNewerWitnessCopy reports whether state is a replica's or a member's, and a witness has reported a newer copy.
-func (n *Node) HasNewerWitnessCopy(state *state.State) bool {
-	return state.Version != 0 && n.witnessCopyVersion.Load() > state.Version
+// FetchWitnessVersion returns the newest version of a record or a copy that this node has heard of, or that the voters
+// and the active members of current have. Like a restarted replica, it does not consult the other members.
+func (n *Node) FetchWitnessVersion(ctx context.Context, current *state.State) uint64 {
+	witnesses := slices.DeleteFunc(n.LocateMembers(current).ListMembers(), func(member *state.Member) bool {
+		return !member.IsActive() && !slices.Contains(current.MetadataGroup.Voters, member.Process.Node)
+	})
+	responses := n.identifyMembers(ctx, witnesses)
+	version := max(n.GetRecord().Version, n.witnessCopyVersion.Load())
+	for _, response := range responses {
+		version = max(version, response.CopyVersion, cmp.Or(response.Record, &Record{}).Version)
+	}
+	return version
 }

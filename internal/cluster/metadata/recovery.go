@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"flowdedup/internal/cluster/bootstrap"
 	"flowdedup/internal/cluster/clock"
@@ -24,11 +25,11 @@ var errNoState = errors.New("the cluster exists, but this leader has no copy of 
 // prepareLeadership makes sure that a new leader has cluster time and a state to continue from.
 func (s *Service) prepareLeadership(ctx context.Context) error {
 	current, record := s.machine.getState(), s.Bootstrap.FindRecord()
+	var witnessVersion uint64
 	if current.Version == 0 {
 		current = record.BuildState()
-	} else if s.GetState().Version == 0 {
-		// The replicas that have elected this one may have fetched a witness's record first.
-		record = s.Bootstrap.FetchNewestRecord(ctx, current, current.MetadataGroup.Voters)
+	} else if !s.machine.isRecoveryNeeded() && !s.hasContinuousVoters(ctx, current) {
+		witnessVersion = s.Bootstrap.FetchWitnessVersion(ctx, current)
 	}
 	if s.Clock.GetReading() == 0 {
 		if err := s.Clock.Start(ctx, s.Bootstrap.LocateMembers(current)); err != nil {
@@ -37,10 +38,10 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	}
 	s.Clock.AdvanceTo(clock.ConvertToReading(current.Time))
 	switch {
-	// If a witness has a newer version than the first leader, every replica has an old disk.
-	case s.machine.isRecoveryNeeded(),
-		(record.Version > current.Version || s.Bootstrap.HasNewerWitnessCopy(current)) && s.GetState().Version == 0:
-		return s.recoverState(ctx, current)
+	// If a witness has a newer version than the leader, every replica that had it has an old or empty disk.
+	case s.machine.isRecoveryNeeded(), witnessVersion > current.Version,
+		record.Version > current.Version && s.GetState().Version == 0:
+		return s.recoverState(ctx, current, witnessVersion)
 	case current.Version != 0:
 		return nil
 	case record.Version != 0:
@@ -51,9 +52,38 @@ func (s *Service) prepareLeadership(ctx context.Context) error {
 	return s.proposeEntry(ctx, &entry{Delta: state.EncodeSnapshot(current)})
 }
 
-// recoverState continues after a forced reconfiguration from the newest version that a reachable
-// member has, so that no stream, seal or frontier on which a survivor has acted is forgotten.
-func (s *Service) recoverState(ctx context.Context, current *state.State) error {
+// hasContinuousVoters reports whether this node and at least half of the voters still run the processes that current
+// lists. One of them is then in every quorum, so no restart can have lost a committed version. It waits for a failed
+// voter only if the others do not suffice.
+func (s *Service) hasContinuousVoters(ctx context.Context, current *state.State) bool {
+	if s.GetState().Version == 0 {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	voters := s.Bootstrap.LocateMembers(current).LookUpMembers(current.MetadataGroup.Voters)
+	var continuousCount atomic.Int32
+	isSufficient := func() bool { return 2*int(continuousCount.Load()) >= len(voters) }
+	pingVoter := func(ctx context.Context, voter *state.Member) (*clock.Ping, error) {
+		ping, err := &clock.Ping{Process: s.config.Self.Process}, error(nil)
+		if voter.Process.Node != ping.Process.Node {
+			ping, err = clock.PingMethod.Call(ctx, s.config.Transport, voter.GetPeer(), &transport.Empty{})
+		}
+		if err == nil && ping.Process == voter.Process {
+			if continuousCount.Add(1); isSufficient() {
+				cancel()
+			}
+		}
+		return ping, err
+	}
+	transport.CallEach(ctx, voters, state.PeerCallTimeout, pingVoter)
+	return isSufficient()
+}
+
+// recoverState continues after a forced reconfiguration or a rollback from the newest version that a reachable member
+// has, so that no stream, seal or frontier on which a survivor has acted is forgotten. If that precedes witnessVersion,
+// it marks the time since as lost.
+func (s *Service) recoverState(ctx context.Context, current *state.State, witnessVersion uint64) error {
 	if received := s.GetState(); received.Version > current.Version {
 		current = received
 	}
@@ -61,11 +91,14 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 		current = s.Bootstrap.AddDiscoveredPeers(current)
 	}
 	current, err := s.fetchNewestState(ctx, current)
-	if err == nil && (current.Version == 0 && s.machine.isRecoveryNeeded() || s.Bootstrap.HasNewerWitnessCopy(current)) {
-		current, err = s.recoverStateFromCopy(ctx, current)
-	}
 	if err != nil {
 		return err
+	}
+	witnessVersion = max(witnessVersion, s.Bootstrap.FetchWitnessVersion(ctx, current))
+	if current.Version == 0 && s.machine.isRecoveryNeeded() || current.Version != 0 && witnessVersion > current.Version {
+		if current, err = s.recoverStateFromCopy(ctx, current); err != nil {
+			return err
+		}
 	}
 	if current.Version == 0 {
 		return errNoState
@@ -74,6 +107,9 @@ func (s *Service) recoverState(ctx context.Context, current *state.State) error 
 	s.Clock.AdvanceTo(clock.ConvertToReading(current.Time))
 	current = current.Clone()
 	s.Bootstrap.FetchNewestRecord(ctx, current, slices.Sorted(maps.Keys(current.Members))).RestoreLaterSettings(current)
+	if witnessVersion > current.Version {
+		current.AddLossRange(model.TimeRange{From: current.Cursor, To: s.GetTime() + 1})
+	}
 	current.StartTerm(rand.Uint64(), true)
 	current.Version += bootstrap.RecoveryVersionGap
 	current.LastStreamID += recoveryStreamIDGap
