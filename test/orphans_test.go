@@ -18,6 +18,7 @@ import (
 	"flowdedup/internal/query/api"
 	"flowdedup/internal/testkit/simhost"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 	"flowdedup/test/simcluster"
 )
 
@@ -279,6 +280,19 @@ func TestRolledBackFoundersKeepTheRecordsOfSpansOlderThanTheirLogs(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestSpansOfRolledBackFoundersReachTheClusterAfterALongPartition(t *testing.T) {
+	failure := make(chan error, 1)
+	runOrphanTest(t, func(t *testing.T, c *simcluster.Cluster) {
+		rollBackCutOffFounders(t, c)
+		arrival := sendOrphanedSpans(c)
+		time.Sleep(150 * time.Second)
+		c.World.Heal()
+		requireDivergenceExits(t, c, 3)
+		failure <- requireSurvivingHistory(t, c, arrival)
+	})
+	knownissues.ExpectFailure(t, <-failure)
 }
 
 func TestRestoredFoundersAreASeparateClusterThatLosesNoSpans(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -100,7 +101,7 @@ func (d *Disk) AreTablesIntact(database *pebble.DB, waitForRead func(size int) b
 	for _, tablePath := range d.ListLiveTables(database) {
 		isIntact := false
 		if table, err := d.openStripes(tablePath); err == nil {
-			isIntact = table.isIntact(buffer, waitForRead)
+			isIntact = d.isTableIntact(table, buffer, waitForRead)
 			table.close()
 		}
 		// A compaction may have removed the file.
@@ -111,7 +112,7 @@ func (d *Disk) AreTablesIntact(database *pebble.DB, waitForRead func(size int) b
 	return true
 }
 
-func (r *stripeReader) isIntact(buffer []byte, waitForRead func(size int) bool) bool {
+func (d *Disk) isTableIntact(r *stripeReader, buffer []byte, waitForRead func(size int) bool) bool {
 	if r.parityFile == nil {
 		return false
 	}
@@ -119,8 +120,11 @@ func (r *stripeReader) isIntact(buffer []byte, waitForRead func(size int) bool) 
 		return false
 	}
 	for stripe := range r.listStripes {
-		data := buffer[:stripe.size]
+		data, startTime := buffer[:stripe.size], time.Now()
 		_, err := r.file.ReadAt(data, stripe.offset)
+		if host.IsMediaError(err) { // The reads through Pebble continue this series.
+			d.readErrors.RecordError(d.FS, d.getProbeDirectory(), startTime)
+		}
 		if err != nil || stripe.record == nil || !parity.IsStripeIntact(data, stripe.record) || !waitForRead(len(data)) {
 			return false
 		}
