@@ -303,8 +303,8 @@ With version 4 in that file, the seed passes with the same flips.
 | Seeds | Failure | Cause and fix |
 |---|---|---|
 | 61006224, 61006610 | A node panicked while it stopped after a disk error. | A goroutine outside the consensus service queued work while the service waited for its workers. `workqueue.Workers` starts none once they have ended. |
-| 61006300 | Pebble panicked in `reportCorruption`. | Its rewrite of a blob file passes no file to that function. **Open**, as "Damaged blob files". Verifying the file when the rewrite begins would hold Pebble's mutex. |
+| 61006300 | Pebble panicked in `reportCorruption`. | Its rewrite of a blob file passes no file to that function. [Fixed later](bugs/damaged-blob-files.md). |
 | 61006730 | With one of three disks hung, a request through an agent took 2.65 s, against a limit of 1.5 s. | **Open**, not diagnosed, and without a test. |
 
 On `b3130f5a`, which has both fixes, 3,624 further seeds passed and 61009027 failed its check of availability: a node stopped 41 s after its files had been damaged, when the check counted it as working.
-A node is meant to stop when it finds damage in its Raft store, so the check is probably wrong. That is not confirmed.
+A node is meant to stop when it finds damage in its Raft store, so the check was [wrong](bugs/damaged-blob-files.md#the-simulation-counted-that-stop-as-an-outage).

@@ -14,7 +14,8 @@
 - `host.ReadErrorTracker` measures the gap up to the start of a read, and counts a slow failure once for each second. One read never suffices, however long it took:
   an unreachable disk fails its waiting reads in the same way.
 - The small files, and the opening of Pebble's files, use the same tracker.
-- The repair of a table read each bad sector twice, one after the other. It now reads it once, and up to 16 sectors at a time.
+- That was not enough for five sectors of 16 s in one table: the scrub's read of a whole stripe took 80 s, during which the process could not exit, and the repair read it and then each sector, twice.
+  Both now read 32 KiB at a time. The repair makes one pass, with overlapping reads.
 
 ## Tests
 

@@ -121,7 +121,7 @@ func (d *Disk) isTableIntact(r *stripeReader, buffer []byte, waitForRead func(si
 	}
 	for stripe := range r.listStripes {
 		data, startTime := buffer[:stripe.size], time.Now()
-		_, err := r.file.ReadAt(data, stripe.offset)
+		err := readUntilError(r.file, data, stripe.offset)
 		if host.IsMediaError(err) { // The reads through Pebble continue this series.
 			d.readErrors.RecordError(d.FS, d.getProbeDirectory(), startTime)
 		}

@@ -44,8 +44,8 @@ func (s *Service) scrubStore() {
 	}
 }
 
-// verifyRows reads every attached row, and repairs the damaged and slow ones.
-// It pins no file, so a row may disappear.
+// verifyRows reads every attached row, and repairs the damaged and slow ones. It pins no file, so a row may
+// disappear.
 func (g *Group) verifyRows(ctx context.Context, waitForRead func(size int)) {
 	var keys, locations [][]byte
 	prefix := raftstore.MakeGroupKey(raftstore.RowKeyTag, g.config.ID)
