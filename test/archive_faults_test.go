@@ -299,6 +299,26 @@ func TestUnreadableObjectDelaysOnlyItsOwnLinks(t *testing.T) {
 	}
 }
 
+func TestLinkTakesNoEarlierWindowWhileAnIndexIsBrieflyUnreadable(t *testing.T) {
+	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
+		earlier := c.sendRepeat()
+		c.waitForRelease(earlier)
+		c.traceCount = 0
+		later := c.sendRepeat()
+		require.Equal(t, earlier.id, later.id)
+		c.waitForRelease(later)
+		c.setFault(archiveFault{unreadable: []string{later.getNamePrefix()}})
+		linkTime := time.Now()
+		c.sendLinks(later)
+		c.waitUntil("the read fails", 15, func() bool { return strings.Contains(c.describeProblems(), "unreadable") })
+		c.setFault(archiveFault{})
+		time.Sleep(10 * archivePeriod)
+		buckets := c.WaitUntilSealed(linkTime)
+		record := c.ReadRecords(buckets[len(buckets)-1])["settle "+harness.NewTraceID(3).String()]
+		require.Equal(t, 2, record.MemberCount)
+	})
+}
+
 func TestAfterRandomFaultsEachTraceIsArchivedAndLinkedOrMissed(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
