@@ -15,6 +15,7 @@ import (
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/store/registry"
+	"flowdedup/test/knownissues"
 )
 
 // newFan returns a trace whose root has one child for each bit of children, which is also the number of its flow.
@@ -145,6 +146,21 @@ func TestLargeRecordOfAKnownFlowDelaysNoLaterVerdictOrBucket(t *testing.T) {
 		close(p.unblocked)
 		f.waitUntilIdle()
 		require.Equal(t, judgeByScan(p.traces), f.readVerdicts())
+	})
+}
+
+func TestLargeRecordOfANeverSeenFlowDelaysNoUnrelatedVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large, unrelated := newLargeTrace(newFan(0, 0, 7)), newFan(1, bucket, 8)
+		p := newPipeline(1, []*trace{large, unrelated})
+		p.traceSize, p.blockedID = 1<<30, large.ID
+		f := startFixture(t, 1, p)
+		f.reportUntilDeadline(origin + bucket)
+		var failure error
+		if novelty := f.readVerdicts()[unrelated.TraceKey].novelty; novelty != registry.NewFlow {
+			failure = fmt.Errorf("the later flow has novelty %d after its deadline", novelty)
+		}
+		knownissues.ExpectFailure(t, failure)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/shape"
+	"flowdedup/test/knownissues"
 )
 
 func makeFingerprint(number int) (fingerprint model.Fingerprint) {
@@ -99,7 +100,9 @@ func TestIndexOfManyVariantsAgreesWithAScan(t *testing.T) {
 
 // buildVariants returns the index of count variants of one flow, and some further ones as candidates. Each has
 // fixedCount labels, and each of optionalCount others with the probability keptShare.
-func buildVariants(count, fixedCount, optionalCount int, keptShare float64) (index Index, candidates []Candidate) {
+func buildVariants(
+	count, fixedCount, optionalCount int, keptShare float64, chunkSize int,
+) (index Index, candidates []Candidate) {
 	const batchLength, candidateCount = 250, 1000
 	random, labels := rand.New(rand.NewPCG(1, 5)), make([]shape.Label, fixedCount+optionalCount)
 	for position := range labels {
@@ -115,7 +118,7 @@ func buildVariants(count, fixedCount, optionalCount int, keptShare float64) (ind
 		}
 		container, _ := NewContainer(fingerprint, model.TimeRange{To: 2}, flow)
 		if batch = append(batch, container); len(batch) == batchLength {
-			index, batch = index.AddContainers(batch, maxChunkSize/4, func() {}), nil
+			index, batch = index.AddContainers(batch, chunkSize, func() {}), nil
 		}
 	}
 	return index, candidates
@@ -124,7 +127,7 @@ func buildVariants(count, fixedCount, optionalCount int, keptShare float64) (ind
 // A search reads at most the memory of the index, so this bounds its cost too.
 func TestVariantsOfALargeFlowTakeAboutABitForEachLabel(t *testing.T) {
 	const count = 4000
-	index, candidates := buildVariants(count, 151, 60, 0.5)
+	index, candidates := buildVariants(count, 151, 60, 0.5, maxChunkSize)
 	require.Less(t, index.GetMemorySize(), count*110)
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -137,6 +140,20 @@ func TestVariantsOfALargeFlowTakeAboutABitForEachLabel(t *testing.T) {
 	require.Equal(t, 1, yieldCount)
 }
 
+func TestSearchAmongTenTimesTheVariantsVisitsFewMoreChunks(t *testing.T) {
+	countChunkVisits := func(count int) (visitCount int) {
+		index, candidates := buildVariants(count, 1, 30, 0.5, 100<<10)
+		_, err := index.FindMatches(t.Context(), candidates[:1], func() { visitCount++ })
+		require.NoError(t, err)
+		return visitCount
+	}
+	var failure error
+	if few, many := countChunkVisits(4000), countChunkVisits(40_000); many > 5*few {
+		failure = fmt.Errorf("a search visits %d chunks among 4,000 variants, and %d among 40,000", few, many)
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
 // BenchmarkVariants measures one shard's part of a verdict. Sixteen shards have 16 times as many shapes.
 func BenchmarkVariants(b *testing.B) {
 	for _, workload := range []struct {
@@ -147,7 +164,8 @@ func BenchmarkVariants(b *testing.B) {
 		for _, count := range []int{4000, 40_000, 400_000} {
 			b.Run(fmt.Sprint(workload.name, "/", count), func(b *testing.B) {
 				start := time.Now()
-				index, candidates := buildVariants(count, workload.fixedCount, workload.optionalCount, workload.keptShare)
+				index, candidates := buildVariants(
+					count, workload.fixedCount, workload.optionalCount, workload.keptShare, maxChunkSize/4)
 				buildTime := time.Since(start)
 				for b.Loop() {
 					_, _ = index.FindMatches(b.Context(), candidates, func() {})
