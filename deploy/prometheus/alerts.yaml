@@ -39,10 +39,12 @@ groups:
         annotations:
           summary: Decisions lag by half of the time that the deadline allows.
           runbook: docs/operations.md#overload
+      # Agents back off, so the nodes count few requests while they all refuse.
       - alert: FlowdedupRefusingSpans
         expr: |
           sum by (job) (rate(flowdedup_ingest_requests_total{outcome=~"refused|unconfirmed"}[5m]))
           / sum by (job) (rate(flowdedup_ingest_requests_total[5m])) > 0.05
+          or 1 - avg_over_time(max by (job) (flowdedup_ready)[5m:15s]) > 0.05
         for: 2m
         labels: {severity: critical}
         annotations:

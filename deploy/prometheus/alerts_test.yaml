@@ -59,6 +59,16 @@ tests:
         exp_samples: [{labels: "{}", value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'flowdedup_ready{instance="a"}', values: 1+0x9 0+0x22 1+0x27}
+      - {series: 'flowdedup_ready{instance="b"}', values: 1+0x29 0+0x1 1+0x28}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: FlowdedupRefusingSpans, exp_alerts: []}
+    promql_expr_test:
+      - eval_time: 34m
+        expr: count(ALERTS{alertname="FlowdedupRefusingSpans", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'flowdedup_ready', values: 1+0x29 0+0x30}
     alert_rule_test:
       - {eval_time: 29m, alertname: FlowdedupNodeNotReady, exp_alerts: []}
