@@ -1,6 +1,6 @@
 # Reports, traffic metrics and searches that mislead
 
-Found by model testers on b00fde79. All are open, and no fix has been tried. Their expected failures are in `test/open_answers_test.go`.
+Found by model testers on b00fde79. All are open, and no fix has been tried. Their expected failures are in `test/open_answers_test.go` and `test/open_limits_test.go`.
 
 | Symptom | Cause, below `internal/` |
 |---|---|
@@ -15,3 +15,7 @@ Found by model testers on b00fde79. All are open, and no fix has been tried. The
 | Jaeger's dependencies are a sawtooth. | `query/jaeger/grafana.go` multiplies the newest bucket. |
 | A search names a child as the root. | `query/search/describe.go` has a rule of its own for the root. |
 | A filter misses attributes that the routes add, and Jaeger's search a name that a rule rewrites. | The routes show one value and compare another. |
+| A torn trace is `new`. | `store/subset/search.go` compares the representative's start, and not the flow's first arrival. |
+| `--tag otel.status_code=error` matches nothing. | The comparison has the letter case of the shape. |
+| A delayed change undoes a later one. | Only a deletion requires the base version. |
+| A keep rule's evaluation causes refusals, and its matches delay decisions. | Rules run in a request's scan without a budget, and admission does not look at the decision lag. |
