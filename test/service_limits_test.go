@@ -22,6 +22,7 @@ import (
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 )
 
 func exportSpans(t *testing.T, node *harness.Node, contentType string, spans ...harness.Span) otlptest.Response {
@@ -105,6 +106,21 @@ func TestRejectionJustBeforeACrashMarksItsTrace(t *testing.T) {
 		RequireStatus(t, codes.Unavailable, 503, "limited")
 	cluster.Nodes[0].Kill()
 	require.True(t, cluster.ReadSealedRecords(arrival, arrival)[0].MayBePartial)
+}
+
+func TestOrderlyStopDuringALimitMarksNoOtherTrace(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	runInspection(t, cluster, "services", "limit", "audit", "--spans-per-second=0")
+	exportSpans(t, cluster.Nodes[0], otlptest.Protobuf, harness.Span{Trace: harness.NewTraceID(1), Service: "audit"}).
+		RequireStatus(t, codes.Unavailable, 503, "limited")
+	arrival := cluster.Nodes[1].SendSpans(harness.Span{Trace: harness.NewTraceID(2), Name: "charge"})
+	cluster.Nodes[0].Stop()
+	var failure error
+	if cluster.ReadSealedRecords(arrival, arrival)[0].MayBePartial {
+		failure = errors.New("a trace without a rejected span or the limited service is marked may_be_partial")
+	}
+	knownissues.ExpectFailure(t, failure)
 }
 
 func TestManyFlowsFirstSeenDuringARejectionAreNewOnce(t *testing.T) {

@@ -12,3 +12,13 @@ Each event set `may_be_partial` on all records of 105 s, although the cluster ha
 The port still marks when it closes an address's only connection, or one of an address that exports. That address may be a proxy, whose closed connection had other clients' spans.
 
 Cost: a removal waits up to the shutdown timeout longer, and a connection takes one lock at its first export.
+
+## Still open
+
+These mark too much, and never too little. No fix was built.
+
+| Case | Why it stays |
+|---|---|
+| A slow upload is refused for lack of memory (`slow_upload_refuses_others`) | That is a refusal by the node, and can tear any trace, because its trace IDs are unread. A saturated network looks the same, so omitting the mark would lose a required one. A fix must avoid the refusal, by keeping slow uploads on disk. |
+| A node stops in order during a service limit (`TestOrderlyStopDuringALimitMarksNoOtherTrace`) | Its Bloom filters end with it. Filters on its disk would not help while it is down. It would have to pass up to 128 MiB to a peer before it exits, and the metadata would have to record that. |
+| The filters' false positives, 4% to 21% of the records | They follow from the memory budget. |

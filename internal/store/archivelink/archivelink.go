@@ -7,12 +7,14 @@
 package archivelink
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/cluster/state"
@@ -33,6 +35,10 @@ const (
 	periodsPerRound = 3
 	// pollsPerPeriod divides the period into the time between two checks for work.
 	pollsPerPeriod = 4
+	// A pass follows one link of a path, and asks every shard. Beyond a burst that suffices for a group that is never cut,
+	// a shard starts one pass per sustainedPassInterval, so that an endless chain costs little.
+	passBurstCount        = registry.GuaranteedGroupSize
+	sustainedPassInterval = time.Second
 )
 
 // Archive reads archived traces. archive.Service implements it.
@@ -97,6 +103,7 @@ func New(config Config) *Service {
 
 // RunShard runs passes for shard, which this node leads, until ctx ends or the shard fails.
 func (s *Service) RunShard(ctx context.Context, shard *registry.Shard, editGroups GroupEditor) error {
+	passes := rate.NewLimiter(rate.Every(sustainedPassInterval), passBurstCount)
 	for progress := new(sweep); ; {
 		current := s.View.GetState()
 		period := current.GetArchivePeriod(0)
@@ -106,7 +113,7 @@ func (s *Service) RunShard(ctx context.Context, shard *registry.Shard, editGroup
 		}
 		var err error
 		if len(p.finishedWork) > 0 {
-			err = p.run(ctx, editGroups)
+			err = cmp.Or(p.run(ctx, editGroups), passes.Wait(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Warn("cannot follow links to archived or stored traces", "shard", p.shardID, "error", err)

@@ -77,6 +77,25 @@ func TestStoredWindowJoinsOnlyIfTheLinkMeansIt(t *testing.T) {
 	}
 }
 
+func TestLongChainOfStoredTracesIsFollowedAtALimitedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const now, length, duration = 4 * bucket, 2 * registry.GuaranteedGroupSize, 2 * time.Minute
+		source := newTrace(0, now, 2, 1)
+		traces := []*trace{source, newTrace(length, 0, 1)}
+		for number := 1; number < length; number++ {
+			traces = append(traces, newTrace(number, 0, 0, number+1))
+		}
+		f := startFixture(t, 1, newPipeline(1, traces))
+		f.runUntil(now)
+		start := time.Now()
+		f.followStoredLinks(2)
+		time.Sleep(duration)
+		memberCount := f.readGroups()[source.TraceKey].MemberCount
+		require.Greater(t, memberCount, registry.GuaranteedGroupSize)
+		require.LessOrEqual(t, memberCount, registry.GuaranteedGroupSize+1+int(time.Since(start).Seconds()))
+	})
+}
+
 func TestSourceJoinsNoStoredWindowThatAnArchivedOneSupersedes(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
