@@ -12,6 +12,7 @@ import (
 
 	"flowdedup/internal/cluster/consensus"
 	"flowdedup/internal/cluster/quota"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/metric"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxFileSystemReserve = 1 << 30
 	// writeMargin is for the Raft commands that the shards' leaders admit at the same time.
 	writeMargin = 16 << 20
+	// The reserve of inodes is a tenth of them, within these bounds.
+	minInodeReserve, maxInodeReserve = 240, 30_000
 	// peakInterval exceeds the time between two steps of the cursor, at each of which streams are released.
 	peakInterval = 30 * time.Second
 )
@@ -39,6 +42,7 @@ type diskSample struct {
 	budget int64
 	// fileSystem is zero if its usage is unknown.
 	fileSystem vfs.DiskUsage
+	inodes     host.InodeCounts
 	// margin is free space that the file system keeps in addition to the reserve.
 	margin int64
 	// streamPeaks has the highest streamBytes since peakStart, and in the peakInterval before it.
@@ -67,6 +71,9 @@ func (s *diskSample) getFreeBytes(divisor reserveDivisor) (inBudget, onFileSyste
 		inBudget = max(inBudget, s.budget/storeDiskDivisor-s.storeBytes+s.budget/5/int64(storingDivisor)-
 			s.budget/5/int64(divisor))
 	}
+	if s.inodes.Free < s.getInodeReserve(divisor) {
+		return inBudget, -1
+	}
 	if s.fileSystem.TotalBytes == 0 {
 		return inBudget, inBudget
 	}
@@ -78,12 +85,23 @@ func (s *diskSample) getFreeBytes(divisor reserveDivisor) (inBudget, onFileSyste
 	return inBudget, int64(s.fileSystem.AvailBytes) - margin - reserve/int64(divisor)
 }
 
+// getInodeReserve returns 1/divisor of the reserve. Each stream takes inodes in each epoch, however small its load.
+func (s *diskSample) getInodeReserve(divisor reserveDivisor) uint64 {
+	if s.inodes.Total == 0 {
+		return 0
+	}
+	return min(max(s.inodes.Total/10, minInodeReserve), maxInodeReserve) / uint64(divisor)
+}
+
 // checkSpace fails if less than 1/divisor of a reserve is left.
 func (s *diskSample) checkSpace(divisor reserveDivisor) error {
 	switch inBudget, onFileSystem := s.getFreeBytes(divisor); {
 	case inBudget < 0:
 		return fmt.Errorf("the node uses %s of its disk budget of %s",
 			humanize.IBytes(uint64(s.usedBytes)), humanize.IBytes(uint64(s.budget)))
+	case s.inodes.Free < s.getInodeReserve(divisor):
+		return fmt.Errorf("the node's file system has %d free inodes, fewer than the reserve of %d", s.inodes.Free,
+			s.getInodeReserve(divisor))
 	case onFileSystem < 0:
 		return fmt.Errorf("the node's file system has %s free, less than the reserve of %s",
 			humanize.IBytes(s.fileSystem.AvailBytes), humanize.IBytes(s.fileSystem.AvailBytes+uint64(-onFileSystem)))
@@ -189,6 +207,7 @@ func (m *diskMonitor) takeSample(used diskUsage) {
 		sample.streamPeaks, sample.peakStart = [2]int64{0, sample.streamPeaks[0]}, time.Now()
 	}
 	sample.diskUsage, sample.fileSystem, sample.streamPeaks[0] = used, usage, max(sample.streamPeaks[0], used.streamBytes)
+	sample.inodes = host.GetInodeCounts(m.config.Host.Disk, m.config.Directory)
 	m.latest.Store(&sample)
 }
 

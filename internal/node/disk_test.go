@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/platform/host"
 )
 
 func TestCopiesSinceTheLastSampleLeaveTheReserve(t *testing.T) {
@@ -35,4 +38,25 @@ func TestRequestsLeaveTheOwedBytesAndStoringHasTheStoresBudget(t *testing.T) {
 		require.GreaterOrEqual(t, min(sample.getFreeBytes(storingDivisor)), budget/2-usage.storeBytes, "%+v", usage)
 		require.NoError(t, sample.checkSpace(shardReplicaDivisor), "%+v", usage)
 	}
+}
+
+func TestRequestsAndThenStoringStopBeforeTheLastInode(t *testing.T) {
+	var monitor diskMonitor
+	sample := &diskSample{budget: 1 << 30, inodes: host.InodeCounts{Free: 240, Total: 400}}
+	monitor.latest.Store(sample)
+	require.NoError(t, monitor.checkRequestSpace())
+	sample.inodes.Free--
+	require.ErrorContains(t, monitor.checkRequestSpace(), "239 free inodes")
+	require.Negative(t, monitor.getKeepHeadroom())
+	sample.inodes.Free = 80
+	require.ErrorContains(t, monitor.checkReplicaSpace(), "80 free inodes")
+	require.Positive(t, min(sample.getFreeBytes(storingDivisor)))
+	sample.inodes.Free--
+	require.Negative(t, min(sample.getFreeBytes(storingDivisor)))
+}
+
+func TestSampleHasTheInodesOfTheDataDirectory(t *testing.T) {
+	config := &Config{Host: host.NewSystemHost(), Directory: t.TempDir(), Metrics: prometheus.NewRegistry()}
+	expected := host.GetInodeCounts(vfs.Default, config.Directory)
+	require.Equal(t, expected.Total > 0, newDiskMonitor(config).latest.Load().inodes.Total > 0)
 }

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"math"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -44,10 +42,10 @@ func GetCachedVersion(disk vfs.FS, path string) FileVersion {
 	return FileVersion{inode: status.Ino, size: status.Size, changedAt: status.Ctim.Nano()}
 }
 
-func getFreeInodeCount(file vfs.File) (count int64, isKnown bool) {
+func getInodeCounts(file vfs.File) InodeCounts {
 	var usage unix.Statfs_t
 	if descriptor := file.Fd(); descriptor == vfs.InvalidFd || unix.Fstatfs(int(descriptor), &usage) != nil {
-		return 0, false
+		return InodeCounts{}
 	}
-	return int64(min(usage.Ffree, math.MaxInt32)), usage.Files > 0
+	return InodeCounts{Free: usage.Ffree, Total: usage.Files}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -92,14 +91,15 @@ func (f spaceWaitingFile) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, err
 }
 
-// GetFreeInodeCount returns the number of files that the file system of directory can add, up to math.MaxInt32, which
-// is also the result if no limit is known.
-func GetFreeInodeCount(disk vfs.FS, directory string) int64 {
-	if file, err := disk.OpenDir(directory); err == nil {
-		defer func() { _ = file.Close() }() // It is read-only.
-		if count, isKnown := getFreeInodeCount(file); isKnown {
-			return count
-		}
+// InodeCounts describes a file system. It is zero if no limit is known.
+type InodeCounts struct{ Free, Total uint64 }
+
+// GetInodeCounts returns the counts of the file system of directory.
+func GetInodeCounts(disk vfs.FS, directory string) InodeCounts {
+	file, err := disk.OpenDir(directory)
+	if err != nil {
+		return InodeCounts{}
 	}
-	return math.MaxInt32
+	defer func() { _ = file.Close() }() // It is read-only.
+	return getInodeCounts(file)
 }

@@ -21,7 +21,7 @@ func DropCachedPages(vfs.FS, string) {}
 // GetCachedVersion returns zero except on Linux.
 func GetCachedVersion(vfs.FS, string) FileVersion { return FileVersion{} }
 
-func getFreeInodeCount(vfs.File) (count int64, isKnown bool) { return 0, false }
+func getInodeCounts(vfs.File) InodeCounts { return InodeCounts{} }
 
 func wrapConnection(conn *net.TCPConn) net.Conn { return conn }
 
