@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// maxReusedItemCount bounds the runs and links for which a recycled workspace has room.
+	maxReusedItemCount = 256 << 10
 	// A step reads as many epochs as fit, at the rate of the step before it, in Config.MemoryBudget/stepSizeDivisor,
 	// within [minStepSize, targetStepSize].
 	targetStepSize    = 16 << 20
@@ -87,7 +89,11 @@ func (s *step) processPartitions(indexes Indexes, maxWorkers int) []stepResult {
 	var startedCount atomic.Int32
 	runWorker := func() {
 		work := s.workspaces.Get()
-		defer s.workspaces.Put(work)
+		defer func() {
+			if cap(work.unsortedRuns)+cap(work.linkTargets) <= maxReusedItemCount {
+				s.workspaces.Put(work)
+			}
+		}()
 		work.series = s.series
 		for index := startedCount.Add(1) - 1; int(index) < len(results); index = startedCount.Add(1) - 1 {
 			results[index] = s.processPartition(int(index), indexes, rules, work)

@@ -28,7 +28,7 @@ Three nodes shared four busy cores, in one or two runs each. The takeovers inclu
 **Not built.** One account for all large allocations. A leader holds its memory while it waits for a holder's, and a reader while it waits for its client, so a shared account
 could deadlock between nodes, or let a slow client stop storing. Each stage therefore has a share and one overdraft. The shares still sum to more than the budget, but no measured load filled them together.
 
-**Open.** The four overdrafts do not fit a budget below about 460 MiB. A minimum of 512 MiB would close that, but stop nodes that never see such requests.
+**Open.** The four overdrafts do not fit a budget below about 480 MiB. A minimum of 512 MiB would close that, but stop nodes that never see such requests.
 
 **Tests.** `TestLargestSpansAreReceivedStoredAndReadWithinTheMemoryBudget`, `TestGrowingExtractionsAllFinishWithinTheBudgetOrAlone`, `TestMergingCopiesALargeSpanOnce`, `TestFetchIsBoundedInBytes`,
 `TestMemoryBudgetThatCannotWorkIsRefused` and `takeover_exceeds_small_budget`. `large_request_exceeds_small_budget` is expected to fail.

@@ -81,8 +81,12 @@ func reuseBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// ReleaseChunk drops the references to the fragments and to the result of the last MergeFragments.
-func (m *Merger) ReleaseChunk() {
+// ReleaseChunk drops the references to the fragments and to the result of the last MergeFragments. If that isLast of
+// its trace, only SpanCount remains.
+func (m *Merger) ReleaseChunk(isLast bool) {
+	if isLast {
+		*m = Merger{SpanCount: m.SpanCount}
+	}
 	m.result = nil
 	for _, first := range m.firstSpans {
 		if first.span != nil {
@@ -138,7 +142,7 @@ func (m *Merger) JoinFragments(fragments [][]byte, distinctCount int) []byte {
 // results of successive calls concatenate to one too. They do not refer to the memory of fragments, but the
 // next call for the same trace does.
 func (m *Merger) MergeFragments(fragments [][]byte) ([]byte, error) {
-	m.ReleaseChunk()
+	m.ReleaseChunk(false)
 	if m.firstSpans, m.spareSpans = m.spareSpans, nil; m.SpanCount == 0 && m.firstSpans == nil {
 		m.firstSpans = map[uint64]spanCandidate{}
 	}

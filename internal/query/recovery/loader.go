@@ -185,12 +185,12 @@ func (l *loader) readBufferAt(offset int) (data []byte, totalSize int, _ error) 
 func (l *loader) mergeChunk(
 	ctx context.Context, positions []model.Position,
 ) (data []byte, fetched stream.FetchedTrace, err error) {
-	// The result is never released, because the next call of MergeFragments still reads it.
 	fetched, err = l.streams.FetchForClient(ctx, stream.TraceLocation{ID: l.id, Positions: positions}, l.sizeLimit)
 	if err != nil {
 		return nil, fetched, err
 	}
 	data, err = l.merger.MergeFragments(fetched.Fragments)
+	l.merger.ReleaseChunk(&positions[len(positions)-1] == &l.positions[len(l.positions)-1])
 	return data, fetched, err
 }
 

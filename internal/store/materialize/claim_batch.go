@@ -112,10 +112,14 @@ func (w *worker) storeClaimedTraces(
 	}
 	for index, source := range batch.windows {
 		trace, err := w.storeLargeTrace(ctx, batch.writer, source, true)
+		if err == nil && trace == nil {
+			batch.addTrace(index, nil)
+		} else if err == nil {
+			err = batch.writer.PutLargeRepresentative(ctx, newRepresentative(batch.claims[index], source, trace))
+		}
 		if err != nil {
 			return nil, err
 		}
-		batch.addTrace(index, trace)
 	}
 	return nil, nil
 }

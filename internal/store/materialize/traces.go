@@ -181,11 +181,7 @@ func (m *traceMerger) fetchChunk(
 	if err != nil {
 		return 0, err
 	}
-	if count < len(remaining) {
-		m.spans.ReleaseChunk()
-	} else {
-		m.spans = stored.Merger{SpanCount: m.spans.SpanCount}
-	}
+	m.spans.ReleaseChunk(count == len(remaining))
 	stream.ReleaseTraces(chunks)
 	m.observeChunk(len(data), func() []byte { return data }, isFirst, false)
 	return fetchedSize, write(data)

@@ -120,9 +120,30 @@ func (w *Writer) ExtendTrace(ctx context.Context, location *Location, data []byt
 
 // PutRepresentative adds the record of a claim that is in one of the writer's required tasks.
 func (w *Writer) PutRepresentative(r Representative) {
-	for _, target := range r.LinkTargets {
-		w.rows.addRow(getUnresolvedKey(r.Record, target), key{}.addInteger(1))
+	w.putUnresolvedLinks(r.Record, r.LinkTargets)
+	w.putRecord(r)
+}
+
+// PutLargeRepresentative is PutRepresentative for any number of links. It flushes the writer.
+func (w *Writer) PutLargeRepresentative(ctx context.Context, r Representative) error {
+	const linksPerFlush = 16 << 10
+	for targets := range slices.Chunk(r.LinkTargets, linksPerFlush) {
+		w.putUnresolvedLinks(r.Record, targets)
+		if err := w.Flush(ctx); err != nil {
+			return err
+		}
 	}
+	w.putRecord(r)
+	return nil
+}
+
+func (w *Writer) putUnresolvedLinks(record RecordKey, targets []model.TraceID) {
+	for _, target := range targets {
+		w.rows.addRow(getUnresolvedKey(record, target), key{}.addInteger(1))
+	}
+}
+
+func (w *Writer) putRecord(r Representative) {
 	w.records = append(w.records, &Record{Key: r.Record, Header: Header{
 		IsComplete: r.IsComplete, HasExternalParent: r.HasExternalParent,
 		Representative: r.Trace.TraceKey, SpanCount: r.SpanCount,

@@ -38,12 +38,15 @@ func NewBlockSummary(block Block) BlockSummary {
 	return BlockSummary{firstOrdinal: int(binary.LittleEndian.Uint32(block[blockHeaderSize:])), isSequenced: true}
 }
 
+// maxReusedSize bounds the bytes of runs for which one large request makes later blocks and epochs keep room.
+const maxReusedSize = 8 << 20
+
 // SummarySize counts the content of a BlockSummary.
 type SummarySize struct{ runsSize, recordCount, serviceCount int }
 
 // ReserveMemory gives an empty summary room for about expected.
 func (s *BlockSummary) ReserveMemory(expected SummarySize) {
-	s.runs = bufferpool.Get(expected.runsSize)[:0]
+	s.runs = bufferpool.Get(min(expected.runsSize, maxReusedSize))[:0]
 	s.records = make([]recordSummary, 0, expected.recordCount*5/4)
 	s.services = make([]summary.Service, 0, expected.serviceCount*5/4)
 }
@@ -158,7 +161,11 @@ func (s *Store) BuildIndex(b *IndexBuilder, derivation Derivation, layout summar
 	index := s.newMemoryIndex(derivation, indexVersion, sections)
 	index.isKept = b.IsKept
 	work := indexWorkspaces.Get()
-	defer indexWorkspaces.Put(work)
+	defer func() {
+		if cap(work.writer.Output) <= maxReusedSize {
+			indexWorkspaces.Put(work)
+		}
+	}()
 	work.partitionRuns(b.records, derivation.PartitionCount, layout, yield)
 	for partition, locations := range work.partitions {
 		yield()
