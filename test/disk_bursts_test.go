@@ -5,6 +5,7 @@ package test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +27,9 @@ type burstSender struct {
 	// flows has the flow numbers of each bucket's start.
 	flows                    map[time.Time]map[int]bool
 	traceCount, refusalCount int
-	lastArrival              time.Time
+	// reservationCount counts the refusals that only the estimate of the owed bytes has caused.
+	reservationCount int
+	lastArrival      time.Time
 }
 
 func newBurstSender(c *fullDiskCluster, seed int) *burstSender {
@@ -57,6 +60,7 @@ func (s *burstSender) sendTraces(percent int, duration time.Duration, hasOwnName
 		if arrival, err := s.TrySendSpansTo(request%len(s.Machines), spans...); err != nil {
 			require.ErrorContains(s.t, err, "request refused")
 			s.refusalCount++
+			s.reservationCount += strings.Count(err.Error(), "until its acknowledged spans are stored")
 		} else {
 			s.recordFlows(arrival, flows)
 		}
@@ -118,6 +122,7 @@ func TestRandomBurstsNeverBlockStoring(t *testing.T) {
 				s.sendTraces(20+random.IntN(8), drawDuration(), seed != 1 && seed != 3, getNewFlow)
 				s.sendTraces(110, drawDuration(), true, getRepeatedFlow)
 				require.Positive(c.t, s.refusalCount)
+				require.True(c.t, seed > 1 || s.reservationCount > 0)
 				s.requireRecovery()
 			})
 		})
@@ -131,7 +136,7 @@ func TestSteadyLoadMayFillTwoThirdsOfTheDiskWithLogs(t *testing.T) {
 			s.sendTraces(14, 10*time.Second, true, getRepeatedFlow)
 			maxUsedBytes = max(maxUsedBytes, c.getUsedBytes(0))
 		}
-		require.Zero(c.t, s.refusalCount)
+		require.Zero(c.t, s.reservationCount) // Just before a release, the logs alone can reach the limit of 80%.
 		require.Greater(c.t, maxUsedBytes, int64(burstDiskSize*2/3))
 	})
 }

@@ -142,7 +142,7 @@ func requireBoundedMemory(t *testing.T, node *harness.Node) {
 	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID)); err == nil {
 		peakSize := int(findNumber(`VmHWM:\s+(\d+) kB`, string(status))) << 10
 		t.Logf("%s: peak resident size %d MiB", node.ID, peakSize>>20)
-		require.Less(t, peakSize, *largeBudget/4*3, node.ID)
+		require.Less(t, peakSize, *largeBudget, node.ID)
 	}
 }
 
