@@ -45,9 +45,9 @@ type diskSample struct {
 	inodes     host.InodeCounts
 	// margin is free space that the file system keeps in addition to the reserve.
 	margin int64
-	// streamPeaks has the highest streamBytes since peakStart, and in the peakInterval before it.
-	streamPeaks [2]int64
-	peakStart   time.Time
+	// streamPeaks and streamLows have the extremes of streamBytes since peakStart, and in the peakInterval before it.
+	streamPeaks, streamLows [2]int64
+	peakStart               time.Time
 }
 
 // A disk has a reserve, for the writes that release space or cannot be refused: indexes, checkpoints, Raft's own state
@@ -132,7 +132,9 @@ func (s *diskSample) checkRequestSpace() error {
 // getFills returns a report with StoreCapacity, StoreFill and DiskFill.
 func (s *diskSample) getFills() quota.Report {
 	capacity := float64(min(s.budget/storeDiskDivisor, s.getLimit()))
-	freeBytes := s.getRequestBytes() - max(s.streamPeaks[0], s.streamPeaks[1], s.streamBytes) + s.streamBytes
+	// The next release can come later than the recent ones did.
+	peak := max(s.streamPeaks[0], s.streamPeaks[1], s.streamBytes)
+	freeBytes := s.getRequestBytes() - (peak - s.streamBytes) - (peak-min(s.streamLows[0], s.streamLows[1]))/2
 	return quota.Report{
 		StoreCapacity: capacity, StoreFill: float64(s.storeBytes) / max(capacity, 1),
 		DiskFill: 1 - float64(freeBytes)/float64(max(s.getLimit(), 1)),
@@ -205,7 +207,9 @@ func (m *diskMonitor) takeSample(used diskUsage) {
 	sample := *cmp.Or(m.latest.Load(), &diskSample{budget: m.config.DiskBudget, margin: writeMargin})
 	if time.Since(sample.peakStart) >= peakInterval {
 		sample.streamPeaks, sample.peakStart = [2]int64{0, sample.streamPeaks[0]}, time.Now()
+		sample.streamLows = [2]int64{used.streamBytes, sample.streamLows[0]}
 	}
+	sample.streamLows[0] = min(sample.streamLows[0], used.streamBytes)
 	sample.diskUsage, sample.fileSystem, sample.streamPeaks[0] = used, usage, max(sample.streamPeaks[0], used.streamBytes)
 	sample.inodes = host.GetInodeCounts(m.config.Host.Disk, m.config.Directory)
 	m.latest.Store(&sample)

@@ -9,7 +9,8 @@
 **Fix.** One figure, the headroom, is the space before a service limit or a refusal, less a margin. The rules pause when it is negative on most replicas of a shard. A shard checks the pause before
 each batch, and rejects what waits. The pause takes about 2 s to arrive, so each batch is also sized by the leader's own headroom.
 
-**Failed attempt.** With the current size of the logs, the rules resumed after each release, and each time took a little of the space that the next peak needed. The headroom now uses the peak of the last 30 to 60 s.
+**Failed attempt.** With the current size of the logs, the rules resumed after each release, and each time took a little of the space that the next peak needed. With the peak of the last 30 to 60 s, one test run in 16 still had refusals, because a release came late.
+The headroom now also leaves half of the logs' variation in that time.
 
 **Test.** `TestKeepRuleCausesNoRefusal`. In the script, the store is at 73% of its budget after the pause.
 

@@ -101,7 +101,7 @@ type Report struct {
 	CoreCount     int     `cbor:"6,keyasint,omitempty"`
 	// StoreFill is the used part of StoreCapacity.
 	StoreFill float64 `cbor:"7,keyasint,omitempty"`
-	// DiskFill is 1 less the part of the disk that is left for requests, at the recent peak of the logs. Add omits it.
+	// DiskFill is 1 less the part of the disk that is left for requests, at the expected peak of the logs. Add omits it.
 	DiskFill float64 `cbor:"16,keyasint,omitempty"`
 	// AreLinksBehind is true if a shard follows links far later than it stores representatives.
 	AreLinksBehind bool `cbor:"12,keyasint,omitempty"`
