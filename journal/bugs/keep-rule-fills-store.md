@@ -14,4 +14,4 @@ The headroom now also leaves half of the logs' variation in that time.
 
 **Test.** `TestKeepRuleCausesNoRefusal`. In the script, the store is at 73% of its budget after the pause.
 
-**Cost.** Rules keep nothing while most replicas of a shard use over 70% of their disk budget, however few traces they match. Kept traces stay, so they still take space from a load that grows later.
+**Cost.** Rules keep nothing while most replicas of a shard expect to use over 70% of their disk budget, however few traces they match. Kept traces stay, so they still take space from a load that grows later.
