@@ -164,12 +164,20 @@ func (b *Backend) sendRequest(ctx context.Context, request []byte) (*exportRespo
 			httpSocket.Store(unwrapSocket(info.Conn))
 		}})
 	}
+	previousSocket := usedSocket.Load()
 	response, err := send(ctx, request)
+	// A request that the replacement of its socket has interrupted says nothing about its traces or the backend.
+	used, code := cmp.Or(previousSocket, usedSocket.Load()), codes.Code(getFailureCode(err))
+	if used != nil && used.isReplaced.Load() && (code == codes.Unavailable || code == codes.Unknown) &&
+		getRetryAfter(err) == 0 {
+		response, err = send(ctx, request)
+	}
 	if err == nil {
 		b.successCount.Add(1)
 	}
 	hasHung := err != nil && !time.Now().Before(deadline) && b.successCount.Load() == successCount
 	if used := usedSocket.Load(); used != nil && (used.recordResult(err == nil) || hasHung) {
+		used.isReplaced.Store(true)
 		_ = used.Close() // It may be closed already.
 	}
 	return response, err

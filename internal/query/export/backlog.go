@@ -91,14 +91,19 @@ func (w *worker) listBatch(order batchOrder) []*pendingTrace {
 	return traces
 }
 
-// startsWithFreshTrace reports whether the batch in order starts at the newest trace, and is the first to do so.
-func (w *worker) startsWithFreshTrace(order batchOrder) bool {
+// countFresh returns the number of queued traces that are newer than the last batch from the newest trace, if order is
+// that of the next such batch, or else zero.
+func (w *worker) countFresh(order batchOrder) (count int) {
 	if order.end != math.MaxUint64 {
-		return false
+		return 0
 	}
-	queued, freshSequence := w.listQueued(), w.freshSequence
+	for _, trace := range w.listQueued() {
+		if trace.Sequence >= w.freshSequence {
+			count++
+		}
+	}
 	w.freshSequence = w.nextSequence
-	return len(queued) > 0 && queued[len(queued)-1].Sequence >= freshSequence
+	return count
 }
 
 // endOrder makes the next batch take another order.

@@ -172,9 +172,13 @@ func annotatePart(part []byte, addition *registry.Addition, settings model.Setti
 		otlp.Tag{Key: roleKey, Value: role}, otlp.Tag{Key: api.WindowStartKey, Value: addition.Member.Trace.Start.String()}))
 }
 
-// sendQueued sends a batch of the traces that are not deferred.
-func (w *worker) sendQueued(ctx context.Context, order batchOrder) error {
+// sendQueued sends a batch of the traces that are not deferred. Fresh traces, if freshCount is positive, share no
+// request with older ones, which may all be refused.
+func (w *worker) sendQueued(ctx context.Context, order batchOrder, freshCount int) error {
 	traces := w.listBatch(order)
+	if freshCount > 0 {
+		traces = traces[:min(freshCount, len(traces))]
+	}
 	if len(traces) == 0 {
 		w.endOrder(order)
 		return nil

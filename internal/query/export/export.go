@@ -258,9 +258,10 @@ func (w *worker) exportBatch(ctx context.Context) error {
 		return err
 	}
 	w.removeExpired(state.ExpiredBefore)
+	freshCount := w.countFresh(order)
 	// The rounds come first, because under a rate limit only the first request after a delay succeeds.
-	if err = w.retryDeferred(ctx, w.startsWithFreshTrace(order)); err == nil {
-		err = w.sendQueued(ctx, order)
+	if err = w.retryDeferred(ctx, freshCount > 0); err == nil {
+		err = w.sendQueued(ctx, order, freshCount)
 	}
 	if err := errors.Join(err, w.commitProgress(ctx, &state)); err != nil {
 		return err

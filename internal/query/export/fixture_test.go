@@ -27,6 +27,7 @@ import (
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/otlp/stored"
+	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
 	"flowdedup/internal/platform/notify"
 	"flowdedup/internal/platform/readbudget"
@@ -226,7 +227,7 @@ func (f *fixture) ServeHTTP(writer http.ResponseWriter, post *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	result := f.handleRequest(request)
-	time.Sleep(result.latency)
+	_ = host.Sleep(post.Context(), result.latency)
 	switch result.httpStatus {
 	case 0:
 	case withholdResponse:

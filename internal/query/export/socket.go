@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ const (
 // socket is a connection to the backend.
 type socket struct {
 	net.Conn
+	// isReplaced is true once sendRequest has closed the socket.
+	isReplaced atomic.Bool
 
 	mutex sync.Mutex
 	// failureCount counts the failures since the last success, of which the first was at failingSince.
