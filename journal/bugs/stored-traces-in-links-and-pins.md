@@ -32,7 +32,7 @@ With one, every such link would need a search of all periods between the two tra
 ## Cost
 
 A group with an old stored target stores that trace again, and so can keep it beyond the retention of its first bucket. Each commit of links writes 24 bytes for each group.
-On three nodes at 60,000 spans/s, with links in 10% of the traces and a tenth of those older than the lookback, the passes and their lookups took 1.9% of the CPU time.
+On three nodes at 60,000 spans/s, with links in 10% of the traces, the passes and their lookups took 0.25% of the CPU time. With a tenth of those links older than the lookback, they took 1.9%. Each figure is from one profile.
 
 A pass follows one link of a path. One chain of 3,000 stored traces kept a shard at 20 passes a second, which cost 0.35 cores, and a bucket's budget would last 80 minutes of that.
 So after a burst of 1,000 passes, a shard starts one a second (`TestLongChainOfStoredTracesIsFollowedAtALimitedRate`). That applies to archived chains too.
