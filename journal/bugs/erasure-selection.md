@@ -53,6 +53,6 @@ An erasure selects a window, identified by ID and start, together with all its l
 
 ## Tests
 
-`TestErasureSeeds` is the model: reused IDs, late spans, pins, links, the archive, restarts and expiry in random order. `TestErasureRewritesOnlyTheSelectedWindowOfAnIDAndItsLateSpans`,
+`TestErasureSeeds` is the model: reused IDs, late spans, pins, links, the archive, restarts and expiry in random order. Its first ten seeds all fail on the release. `TestErasureRewritesOnlyTheSelectedWindowOfAnIDAndItsLateSpans`,
 `TestErasureWaitsForTheWindowsThatItSelectsByLateSpans`, `TestCopyWithoutContentDoesNotHideAnotherFromTheIndex`, `TestSearchOfAnErasureOnlyAdvancesAndStaysWithinItsLimit`,
 `TestErasureCoversAWindowAndItsLateSpansWhicheverMatches` and `TestPendingErasureOfThePreviousReleaseIsFinishedByAnUpgrade` have the single cases.

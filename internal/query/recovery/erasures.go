@@ -26,7 +26,7 @@ const (
 	selected
 	// undecided means that a filter applies to the window, whose spans are gone without having been compared with it.
 	undecided
-	// ambiguous is undecided for a window that is stored without content, as a link stores an erased one from the archive.
+	// ambiguous is undecided for a window that is stored without content, as a link or a pin copies an erased one.
 	ambiguous
 )
 
@@ -56,7 +56,7 @@ func selectWindow(ctx context.Context, r *query.Request, window model.TraceKey) 
 		match, err = r.Registry.MatchStoredWindow(ctx, window, erasures)
 		return err
 	})
-	isErased, isFound := match.IsErased, match.HasContent || match.IsStored && r.State.Archive == nil
+	isErased, isFound := match.IsErased, match.HasContent
 	if err == nil && !isErased && !isFound {
 		var recovered *Window
 		recovered, err = readUnerasedWindow(ctx, r, window.ID, model.TimeRange{From: window.Start, To: window.Start + 1})
