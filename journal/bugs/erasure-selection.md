@@ -37,6 +37,7 @@ An erasure selects a window, identified by ID and start, together with all its l
 - The first search took the starts in late records for exact. The model test of assembly showed that every restore understated those of long traces.
 - It reported a gap whenever its first range had been released, which happened without any fault at a window of 1 s. Late spans that were due to expire no longer count.
 - Seed 81 of the model had a pinned late span that outlived its window, a linked member of an older group. It then counted as unselected. Reads now omit it.
+- In seed 18, a restarted owner had forgotten that it had compared a window, and took its second late span for an unchecked one. It now looks for an earlier late span.
 
 ## Costs and limits
 

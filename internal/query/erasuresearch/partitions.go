@@ -19,7 +19,7 @@ import (
 	"flowdedup/internal/stream"
 )
 
-// maxComparedCount bounds partitionChecker.compared. A forgotten window is read again, or counts as unchecked.
+// maxComparedCount bounds partitionChecker.compared. A forgotten window is read again.
 const maxComparedCount = 1 << 18
 
 var checkMethod = transport.Method[checkRequest, []model.ErasureProgress]{
@@ -39,7 +39,7 @@ type checkRequest struct {
 type partitionChecker struct {
 	Config
 	mutex sync.Mutex
-	// compared has the number of the last erasure up to which the spans of a window are known not to match.
+	// compared has the number of the last erasure up to which the spans of a window need no further comparison.
 	compared map[model.TraceKey]uint64
 }
 
@@ -113,13 +113,7 @@ func (c *partitionChecker) checkWindow(
 	})
 	switch {
 	case errors.Is(err, stream.ErrReleased):
-		for _, e := range r.erasures {
-			isNeeded := e.Number > comparedNumber && late[len(late)-1].Arrival >= request.CheckedTo[e.Number]
-			if isNeeded && e.Search.UncheckedBefore <= window.Start && window.Start < e.Time {
-				r.addUpdate(model.ErasureProgress{Number: e.Number, Search: model.LateSearch{UncheckedBefore: window.Start + 1}})
-			}
-		}
-		return nil
+		return c.reportReleasedWindow(ctx, r, request, late[0])
 	case err == nil && found == nil:
 		c.setComparedNumber(window, lastNumber)
 	case err == nil: // Nothing can make up for a missing late match, so these leave room for those.
@@ -127,4 +121,37 @@ func (c *partitionChecker) checkWindow(
 		r.addWindow(found, window, maxCount, false)
 	}
 	return err
+}
+
+// reportReleasedWindow marks the window of late as unchecked for each erasure that has not checked it for an earlier
+// late span. Another process may have done that.
+func (c *partitionChecker) reportReleasedWindow(
+	ctx context.Context, r *round, request *checkRequest, late assembly.LateRecord,
+) error {
+	current, window := c.View.GetState(), late.Window
+	from := max(current.GetLookbackStart().Add(current.Settings.Window), assembly.GetLatePositionsFrom(current))
+	var earlier assembly.LateSpans
+	var err error
+	if from < late.Arrival {
+		arrivals := model.TimeRange{From: from, To: late.Arrival}
+		earlier, err = r.Assembly.LocateLateSpans(ctx, window.ID, arrivals, func(int) error { return nil })
+	}
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(earlier, func(l assembly.LateRecord) bool { return l.Window == window }); index >= 0 {
+		late = earlier[index]
+	}
+	comparedNumber, isChecked := c.getComparedNumber(window), true
+	for _, e := range r.erasures {
+		isNeeded := e.Number > comparedNumber && late.Arrival >= request.CheckedTo[e.Number]
+		if isNeeded && e.Search.UncheckedBefore <= window.Start && window.Start < e.Time {
+			r.addUpdate(model.ErasureProgress{Number: e.Number, Search: model.LateSearch{UncheckedBefore: window.Start + 1}})
+			isChecked = false
+		}
+	}
+	if isChecked {
+		c.setComparedNumber(window, r.erasures[len(r.erasures)-1].Number)
+	}
+	return nil
 }
