@@ -47,6 +47,8 @@ An erasure selects a window, identified by ID and start, together with all its l
 - One node checks the stored windows that have archived late spans, with several reads of the archive each. For a day of a large cluster, that can take much longer than a minute, and the status says so.
 - `erase --where` waits for the assembly of its own moment, and for 5 s at most.
 - Recovering a window from before a filter also reads its late spans. A link into the archive does so only for a target that may have any.
+- Open: a failover can delay the search beyond the release of a window, and reads then omit other users' late spans too. One of 127 seeds showed it. Holding back the cursor for a few seconds would close it,
+  but admission and the detection of stalls follow the cursor, and that was not tried.
 - The search needs format version 7. An erasure from before keeps its meaning, and `erase status` says what it lacks.
 - A stored window that opened over an hour before the archive's start is not checked for archived late spans.
 - After a takeover without any checkpoint, assembly does not know the start of a trace that has been sending for longer than the replay. Its further late spans then escape an erasure from before that replay.

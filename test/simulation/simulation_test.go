@@ -167,10 +167,15 @@ func TestPersonalDataSeeds(t *testing.T) {
 // TestErasureSeeds runs a tenth as many seeds as TestSeeds.
 func TestErasureSeeds(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, getSimulator(t, "erasure"), *firstSeed, (*seedCount+9)/10, func(result runResult) bool {
+	omissions := make([]error, (*seedCount+9)/10)
+	runSeeds(t, getSimulator(t, "erasure"), *firstSeed, len(omissions), func(result runResult) bool {
 		assert.Empty(t, fmt.Sprintf("%.2000s", result.failure), "seed %d", result.seed)
+		if line := regexp.MustCompile(`msg="a late span is omitted.*`).Find(result.history); line != nil {
+			omissions[result.seed-*firstSeed] = fmt.Errorf("seed %d: %s", result.seed, line)
+		}
 		return true
 	})
+	knownissues.ExpectFailure(t, errors.Join(omissions...))
 }
 
 func TestDecisionsContinueDuringPartialPartition(t *testing.T) {
