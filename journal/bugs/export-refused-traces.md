@@ -25,17 +25,23 @@ trace fails again and the next request succeeds, and is zero once a trace that f
 - A backward batch ran on into the next listed run, failed there, and lost its random position: 180 of 1,200 traces between two refused runs arrived in 10 minutes.
 - Evicting a trace before its first round put traces that an outage had deferred behind all refused ones.
 - With 64 rounds a batch, taken in turn, the first script passed but skipped nothing in 160 s. The rounds nearest to a skip now come first.
+- Fresh traces shared a request with older, refused ones, and then waited for over 20 s in about 1 test run of 20. They now get their own request.
+- Closing a connection can fail the next request. A request that the closing interrupts is now repeated at once.
 
 ## Cost and limits
 
 - No format changes. A shard takes up to about 5 MiB while the backend refuses traces. A healthy backend gets the same requests as before.
 - An outage begins with up to 4 more requests per shard, or 128 if its code has been refusing content.
+- Skips are slower: 4,453 of 8,000 rejected traces in 160 s on a busy machine, where the previous code skipped all in the tester's run.
 - While a trace is deferred, a backlog is not sent in order.
 - Above 32,768 separate refused traces in a shard, the nearest ranges are joined, and the delivered traces between them are sent again. A new leader still knows only 256 ranges.
 - Without any success on the node, a shard probes about one trace a second, so a few acceptable traces inside a long refused run are found slowly.
 - A shard has one request in flight. `Retry-After` and a timeout hold it up even if only some traces cause them.
 
 ## Tests
+
+On real processes both scripts and their controls pass. So do variants with 403 for the backlog and 503 for 20% of the traces. With half of the connections broken, the lag
+after 240 s was 2 s, against 238 s before.
 
 `refusals_test.go`: `TestRefusedBacklogDelaysNoFreshTrace` and `TestScatteredRefusedTracesDelayNoOthers` fail on the previous code, as does
 `TestConnectionToAFailingReplicaIsReplaced`. `TestBackendThatFailsForAllSpansGetsFewRequests` and `TestRateLimitIsNotTakenForRefusals` bound the requests.

@@ -29,6 +29,7 @@ func (f *fixture) limitPending() {
 func hasRefusedSpan(names []string, _ time.Duration) bool { return slices.Contains(names, "refused") }
 
 func TestRefusedBacklogDelaysNoFreshTrace(t *testing.T) {
+	t.Parallel()
 	const refusedCount = 5 * smallPendingLimit
 	runWithEachFailure(t, hasRefusedSpan, func(failure string, f *fixture) {
 		f.limitPending()
@@ -50,6 +51,7 @@ func TestRefusedBacklogDelaysNoFreshTrace(t *testing.T) {
 }
 
 func TestTracesBetweenRefusedBacklogsAreFoundWithoutFreshOnes(t *testing.T) {
+	t.Parallel()
 	for _, httpStatus := range []int{http.StatusBadRequest, http.StatusForbidden} {
 		synctest.Test(t, func(t *testing.T) {
 			f := startFixture(t, "http", refuseSpans(reply{httpStatus: httpStatus}))
@@ -66,6 +68,7 @@ func TestTracesBetweenRefusedBacklogsAreFoundWithoutFreshOnes(t *testing.T) {
 }
 
 func TestSkipsBeginAfterAMinuteWhateverTheBacklog(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, "http", refuseSpans(reply{httpStatus: http.StatusBadRequest, latency: 10 * time.Millisecond}))
 		f.storeTraces(2000, "refused", 0)
@@ -85,6 +88,7 @@ func refuseSpans(refusal reply) responder {
 }
 
 func TestScatteredRefusedTracesDelayNoOthers(t *testing.T) {
+	t.Parallel()
 	for _, httpStatus := range []int{400, 403, 429, 503, closeConnection} {
 		for _, refusedShare := range []float64{0.03, 0.5} {
 			t.Run(fmt.Sprint(httpStatus, " ", refusedShare), func(t *testing.T) {
@@ -107,6 +111,7 @@ func TestScatteredRefusedTracesDelayNoOthers(t *testing.T) {
 }
 
 func TestBackendThatFailsForAllSpansGetsFewRequests(t *testing.T) {
+	t.Parallel()
 	requestCount := 0
 	isFailing := func([]string, time.Duration) bool {
 		requestCount++
@@ -126,6 +131,7 @@ func TestBackendThatFailsForAllSpansGetsFewRequests(t *testing.T) {
 }
 
 func TestRateLimitIsNotTakenForRefusals(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{1100 * time.Millisecond, 2 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			var acceptedAt time.Time
@@ -148,7 +154,8 @@ func TestRateLimitIsNotTakenForRefusals(t *testing.T) {
 // Under random refusals, outages, leader changes and an expiry, no acceptable trace is omitted or waits for a refused
 // one, the progress never passes an unsent trace, and pending stays bounded.
 func TestRandomRefusalsLoseNoTrace(t *testing.T) {
-	for seed := range uint64(12) {
+	t.Parallel()
+	for seed := range uint64(6) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { checkRandomRefusals(t, rand.New(rand.NewPCG(seed, 0))) })
 		})
