@@ -22,7 +22,7 @@
 `TestReadErrorIsDamageExactlyIfItLasts` draws 300 errors and durations of up to 4 minutes. `TestUnreadableIdentityIsReplaced` and `TestUnreadableFileIsDamaged` cover the small files.
 
 On three processes under load, one sector of one node was made faulty: failing after 16 s in 16 kinds of file after a power loss of all and in 8 without, failing at once in 12, and slow for 16 s in 9 and 6.
-Every run returned to `OK` by itself, with every acknowledged trace and no mark. In a third of the runs with errors, nothing read the sector before the check. The slowest start took 146 s, for a slow sector of the write-ahead log.
+Every run returned to `OK` by itself, with every acknowledged trace and no mark. In 10 of the 36 runs with errors, nothing read the sector before the check. The slowest start took 146 s, for a slow sector of the write-ahead log.
 
 ## Cost
 
