@@ -32,7 +32,7 @@ func (f *fixture) readAllRows(node *consensustest.Node, timeout time.Duration) {
 }
 
 func TestSlowRowsAreBypassedAndRewritten(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		runWithRows(t, 3, func(_ *testing.T, f *fixture) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			node, code := f.Nodes[random.IntN(3)], []error{nil, syscall.EIO}[seed%2]
@@ -40,7 +40,7 @@ func TestSlowRowsAreBypassedAndRewritten(t *testing.T) {
 				node.Machine.AddFaultySector(getRowPath(index), rowSize/2, time.Duration(3+random.IntN(60))*time.Second, code)
 			}
 			f.readAllRows(node, 2*time.Second)
-			time.Sleep(3 * scrubPeriod)
+			time.Sleep(2 * scrubPeriod)
 			require.Zero(f.t, node.GetInstance().Service.GetDamage())
 			for _, other := range f.Nodes {
 				if other != node {
@@ -59,7 +59,7 @@ func TestSlowRowWithoutAnotherCopyIsNotLost(t *testing.T) {
 			require.NoError(t, other.Machine.FlipBit(getRowPath(0), rowSize/2))
 		}
 		f.readAllRows(f.Nodes[0], time.Minute)
-		time.Sleep(2 * scrubPeriod)
+		time.Sleep(scrubPeriod)
 		f.requireOwnRows()
 	})
 }

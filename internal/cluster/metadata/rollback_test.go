@@ -58,6 +58,7 @@ func TestOtherMembersKeepTheWritesOfARolledBackQuorum(t *testing.T) {
 	for bits := range 16 {
 		rollback := quorumRollback{bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0}
 		t.Run(fmt.Sprintf("%+v", rollback), func(t *testing.T) {
+			t.Parallel()
 			runLostMetadataTest(t, func(c *testCluster, _ []*testNode, _ []model.NodeID) {
 				last := c.loseQuorumWrites(rollback)
 				for _, node := range c.nodes {
