@@ -8,6 +8,7 @@
 |---|---|---|
 | One metadata voter is cut off and keeps running. The other two restart with old disks, or one with an empty one. If the first then led, a confirmed `retention` and the streams since were gone without a mark, although three other members had them. | Only a leader that had restarted compared its version with the others'. | Every new leader compares, unless half of the voters still run their registered processes. It continues from the newest version. |
 | All voters have old disks. The members with newer copies fail during the recovery, or only their `cluster` files are readable. | The leader knew of a newer version, could not fetch it, and continued from its own. | It marks the time since its cursor. |
+| The emptied voter receives a snapshot and leads. Repeated runs of the test found this after the first fix. | It looked for copies only on the peers that it had discovered. | It also asks the members that its state lists. |
 
 **Tests.** `TestOtherMembersKeepTheWritesOfARolledBackQuorum`, of whose 16 cases 6 failed, and both `TestRollbackIsMarkedIf...` tests, which failed.
 

@@ -111,11 +111,11 @@ func (c *Config) replaceStateCopy(current *state.State) error {
 	return disk.Remove(path)
 }
 
-// FetchStateCopy returns the newest copy of this node, of its known peers and of the members that those copies list.
-// Its Version is zero if there is none.
-func (n *Node) FetchStateCopy(ctx context.Context) (*state.State, error) {
+// FetchStateCopy returns the newest copy of this node, of its known peers, of witnesses and of the members that those
+// copies list. Its Version is zero if there is none.
+func (n *Node) FetchStateCopy(ctx context.Context, witnesses ...*state.Member) (*state.State, error) {
 	newest := &state.State{}
-	members := n.AddDiscoveredPeers(n.GetRecord().BuildState()).ListMembers()
+	members := slices.Concat(n.AddDiscoveredPeers(n.GetRecord().BuildState()).ListMembers(), witnesses)
 	for {
 		responses := n.identifyMembers(ctx, members)
 		if len(responses) == 0 {
@@ -176,13 +176,17 @@ func (n *Node) recordWitnessCopy(clusterID, version uint64) {
 	}
 }
 
-// FetchWitnessVersion returns the newest version of a record or a copy that this node has heard of, or that the voters
-// and the active members of current have. Like a restarted replica, it does not consult the other members.
-func (n *Node) FetchWitnessVersion(ctx context.Context, current *state.State) uint64 {
-	witnesses := slices.DeleteFunc(n.LocateMembers(current).ListMembers(), func(member *state.Member) bool {
+// ListWitnesses returns the voters and the active members of current. A restarted replica consults no other member.
+func (n *Node) ListWitnesses(current *state.State) []*state.Member {
+	return slices.DeleteFunc(n.LocateMembers(current).ListMembers(), func(member *state.Member) bool {
 		return !member.IsActive() && !slices.Contains(current.MetadataGroup.Voters, member.Process.Node)
 	})
-	responses := n.identifyMembers(ctx, witnesses)
+}
+
+// FetchWitnessVersion returns the newest version of a record or a copy that this node has heard of, or that a witness
+// of current has.
+func (n *Node) FetchWitnessVersion(ctx context.Context, current *state.State) uint64 {
+	responses := n.identifyMembers(ctx, n.ListWitnesses(current))
 	version := max(n.GetRecord().Version, n.witnessCopyVersion.Load())
 	for _, response := range responses {
 		version = max(version, response.CopyVersion, cmp.Or(response.Record, &Record{}).Version)

@@ -142,7 +142,7 @@ func (s *Service) fetchNewestState(ctx context.Context, current *state.State) (*
 
 // recoverStateFromCopy returns state if no reachable member has a newer copy.
 func (s *Service) recoverStateFromCopy(ctx context.Context, current *state.State) (*state.State, error) {
-	stored, err := s.Bootstrap.FetchStateCopy(ctx)
+	stored, err := s.Bootstrap.FetchStateCopy(ctx, s.Bootstrap.ListWitnesses(current)...)
 	if err != nil || stored.Version <= current.Version {
 		return current, err
 	}
