@@ -35,6 +35,16 @@ unknown protobuf group with a card number is omitted, because a shorter replacem
 
 `cc4111111111111111` is no longer masked: it is a hexadecimal ID of 18 characters, and sparing no such ID would destroy 1 in 10 million.
 
+## Regressions of the first version
+
+An independent tester found three, which are fixed.
+
+| Regression | Cause | Fix |
+|---|---|---|
+| Half of all SQL lists of 20 four-digit IDs lost digits, and so did the generator's. | Commas joined any four neighbours. | Groups with commas or line breaks are spared if the list goes on. The error rates had no such row. |
+| `PO100044 4012…` leaked for 1 reference in 75. | Only the checksum identified an IBAN. | It needs its country's length and a regular grouping. |
+| A number after `\\`, or after a digit and `\` or `%`, leaked. | The literal reading knew one backslash, and was off after a digit. | It is off only between two groups. |
+
 ## Tests
 
 `internal/otlp/mask`: `TestCardNumbersAreMaskedInEverySpellingAndContext`, `TestOtherNumbersAreKept`, `TestNumberAfterItsLengthOrAnEscapeIsMaskedWhateverFollows`,

@@ -1,6 +1,9 @@
 package mask
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 const (
 	// A hexadecimal word is an ID from minIDLength on. From minLongIDLength on, which is 96 bits, it may be part of a
@@ -8,8 +11,6 @@ const (
 	minIDLength     = 8
 	minLongIDLength = 24
 	uuidLayout      = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"
-	// The lengths of an IBAN exclude its spaces.
-	minIBANLength, maxIBANLength = 15, 34
 )
 
 // isOtherNumber reports whether the symbols around the digits of text[start:end] show that they are no card number.
@@ -22,7 +23,23 @@ func isOtherNumber(text []byte, start, end int) bool {
 		lastGroupStart--
 	}
 	return followsDecimalPoint(text, start) || isInsideHexID(text, start, skipDigits(text, start)) ||
-		isInsideHexID(text, lastGroupStart, end) || isInsideUUID(text, start) || isInsideIBAN(text, start, end)
+		isInsideHexID(text, lastGroupStart, end) || isInsideUUID(text, start) || isInsideIBAN(text, start, end) ||
+		isInsideList(text, start, end)
+}
+
+// isInsideList reports whether commas or line breaks join the groups of text[start:end] with further numbers that are
+// too long for an index or an expiry, or if they begin a list such as SQL's "(1, 2)".
+func isInsideList(text []byte, start, end int) bool {
+	gapStart := skipDigits(text[:end], start)
+	gap := text[gapStart:findDigit(text[:end], gapStart)]
+	isListSeparator := func(symbol byte) bool { return symbol&^escapedFlag == ',' || symbol&^escapedFlag == '\n' }
+	if !slices.ContainsFunc(gap, isListSeparator) {
+		return false
+	}
+	before, hasGapBefore := bytes.CutSuffix(text[:start], gap)
+	after, hasGapAfter := bytes.CutPrefix(text[end:], gap)
+	return hasGapBefore && matchesLayout(before[max(0, len(before)-3):], "000") ||
+		hasGapAfter && matchesLayout(after, "0000") || len(gap) > 1 && getSymbol(text, start-1)&^escapedFlag == '('
 }
 
 // isUnixTime recognizes a time in nanoseconds, whose first two digits would otherwise pass for a length.
@@ -67,45 +84,6 @@ func isInsideHexID(text []byte, start, end int) bool {
 		(last-first >= minLongIDLength || isWord && last-first >= minIDLength)
 }
 
-// isInsideIBAN reports whether text[start:end] is in an account number with valid check digits (ISO 13616). If the
-// digits directly follow the country, only a length before a card number is in doubt.
-func isInsideIBAN(text []byte, start, end int) bool {
-	for first := start - 2; first >= max(0, start-maxIBANLength); first-- {
-		if !matchesLayout(text[first:], "AA00") || isLetter(getSymbol(text, first-1)) ||
-			first == start-2 && isCardNumber(text[start:end]) {
-			continue
-		}
-		remainder, length := 0, 4
-		for index := first + 4; length < maxIBANLength; index++ {
-			if length%4 == 0 && isAlphanumeric(getSymbol(text, index+1)) &&
-				separatorKinds[text[index]&^escapedFlag] == spaceSeparator {
-				index++
-			}
-			if !isAlphanumeric(getSymbol(text, index)) {
-				break
-			}
-			remainder, length = extendRemainder(remainder, text[index:index+1]), length+1
-			if index+1 >= end && length >= minIBANLength && !isAlphanumeric(getSymbol(text, index+1)) &&
-				extendRemainder(remainder, text[first:first+4]) == 1 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// extendRemainder appends characters to a number modulo 97. The letters count as 10 to 35.
-func extendRemainder(remainder int, characters []byte) int {
-	for _, character := range characters {
-		if isDigit(character) {
-			remainder = (remainder*10 + int(character-'0')) % 97
-		} else {
-			remainder = (remainder*100 + 10 + int(character|0x20-'a')) % 97
-		}
-	}
-	return remainder
-}
-
 // getSymbol returns 0 outside text.
 func getSymbol(text []byte, index int) byte {
 	if index < 0 || index >= len(text) {
@@ -140,5 +118,3 @@ func matchesLayout(text []byte, layout string) bool {
 func isLetter(character byte) bool { return (character|0x20)-'a' < 26 }
 
 func isHexDigit(character byte) bool { return isDigit(character) || (character|0x20)-'a' < 6 }
-
-func isAlphanumeric(character byte) bool { return isDigit(character) || isLetter(character) }

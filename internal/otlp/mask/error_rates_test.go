@@ -127,6 +127,16 @@ var otherValues = []struct {
 	{"Unix time", 0, func(r *rand.Rand) string {
 		return strconv.FormatInt((1.5e18+r.Int64N(5e17))/drawElement[int64](r, 1, 1e3, 1e6), 10)
 	}},
+	{"list of 20 four-digit IDs", 0, func(r *rand.Rand) string {
+		ids := make([]string, 20)
+		for index := range ids {
+			ids[index] = strconv.Itoa(1000 + r.IntN(9000))
+		}
+		return strings.Join(ids, drawElement(r, ",", ", ", "\n"))
+	}},
+	{"list of four four-digit IDs", 0.06, func(r *rand.Rand) string {
+		return fmt.Sprintf("%d,%d,%d,%d", 1000+r.IntN(9000), 1000+r.IntN(9000), 1000+r.IntN(9000), 1000+r.IntN(9000))
+	}},
 	{"grouped IBAN", 0, func(r *rand.Rand) string { return drawIBAN(r, " ") }},
 	{"ungrouped IBAN", 0.02, func(r *rand.Rand) string { return drawIBAN(r, "") }},
 	{"grouped phone number", 0, func(r *rand.Rand) string {

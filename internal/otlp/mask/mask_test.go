@@ -74,6 +74,15 @@ func TestEveryFieldExceptIDsAndTimesIsMasked(t *testing.T) {
 	assert.Equal(t, original, request)
 }
 
+func TestGeneratedRequestsHaveNoCardNumber(t *testing.T) {
+	masker := New(Config{OnMask: func(service, key string) { t.Errorf("%s of %s is masked", key, service) }})
+	config := loadgen.Config{Profile: loadgen.ProfileTarget, Flows: 2000}
+	for _, request := range otlptest.GenerateRequests(t, config, *valueCount/10) {
+		_, err := masker.MaskRequest(request)
+		require.NoError(t, err)
+	}
+}
+
 func TestMaskedTextCanBeShorter(t *testing.T) {
 	masked, err := New(Config{}).MaskRequest(buildRequest(t, strings.Repeat("\uff14\uff12", 8), 1, 1.5))
 	require.NoError(t, err)

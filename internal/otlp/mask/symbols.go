@@ -61,10 +61,14 @@ type symbolReader struct {
 func (r *symbolReader) readSymbol() byte {
 	symbol, size := r.rest[0], 1
 	if symbol >= utf8.RuneSelf || byteClasses[symbol] == escapeByte {
-		if size = measureAmbiguousEscape(r.rest); size > 0 && r.isLiteral && !isDigit(r.previous) {
-			symbol = literalMarker
-		} else {
-			symbol, size = decodeSymbol(r.rest)
+		symbol, size = decodeSymbol(r.rest)
+		if r.isLiteral {
+			// The escapes between the groups of one number keep their meaning.
+			prefixSize := measureAmbiguousEscape(r.rest)
+			isBetweenGroups := isDigit(r.previous) && separatorKinds[symbol&^escapedFlag] != 0
+			if prefixSize > 0 && (!isBetweenGroups || r.rest[prefixSize-1] == 'B') {
+				symbol, size = literalMarker, prefixSize
+			}
 		}
 	}
 	r.rest, r.previous = r.rest[size:], symbol
@@ -132,15 +136,20 @@ func convertToSymbol(character rune) byte {
 }
 
 // literalPrefixes lists what precedes a number that begins inside an ambiguous escape: the wildcard of SQL's LIKE, the
-// start of a magnetic stripe's first track, a null byte and the separator of a Windows path.
-var literalPrefixes = [...]string{"%25B", "%B", "%", `\0`, `\`}
+// start of a magnetic stripe's first track, a null byte and the separator of a Windows path. Of several backslashes, the
+// last begins such a prefix.
+var literalPrefixes = [...]string{"%25B", "%B", "%u", "%", `\0`, `\x`, `\u`, `\`}
 
 // measureAmbiguousEscape returns the size of the literalPrefixes element with which text starts if four digits follow
 // that, and otherwise 0.
 func measureAmbiguousEscape(text []byte) int {
+	start := 0
+	for start+1 < maxBackslashCount && matchesLayout(text[start:], `\\`) {
+		start++
+	}
 	for _, prefix := range literalPrefixes {
-		if rest, isFound := bytes.CutPrefix(text, []byte(prefix)); isFound && matchesLayout(rest, "0000") {
-			return len(prefix)
+		if rest, isFound := bytes.CutPrefix(text[start:], []byte(prefix)); isFound && matchesLayout(rest, "0000") {
+			return start + len(prefix)
 		}
 	}
 	return 0

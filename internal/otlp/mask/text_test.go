@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,6 +67,9 @@ func TestCardNumbersAreMaskedInEverySpellingAndContext(t *testing.T) {
 		"10.0.0.1.#", "Declined.#", "\x00\xff#\xff", "Kartennummer \u00e4#\u00f6", "card%20#", "a%20b%20#%20c",
 	} {
 		for card, masked := range cardSpellings {
+			if context == "#,#,#" && regexp.MustCompile(`\d,\d`).MatchString(card) {
+				continue // That is a list of four-digit numbers.
+			}
 			if masked == "" {
 				masked = replaceDigits(card)
 			}
@@ -76,7 +80,10 @@ func TestCardNumbersAreMaskedInEverySpellingAndContext(t *testing.T) {
 }
 
 func TestNumberThatBeginsInsideAnAmbiguousEscapeIsMasked(t *testing.T) {
-	for _, context := range []string{"LIKE '%#%'", "%25#%25", "%B#^DOE", "%25B#%5EDOE%2FJ%5E2912", `C:\#\a`, `\0#`} {
+	for _, context := range []string{
+		"LIKE '%#%'", "%25#%25", "%B#^DOE", "%25B#%5EDOE%2FJ%5E2912", `C:\#\a`, `\0#`,
+		`"C:\\cards\\#.json"`, `\\\\#`, `D:\2024\#`, "0200%B#^DOE", "10%#", "q=1%25#", `\x#`, `\u#`,
+	} {
 		for card, masked := range cardSpellings {
 			if matchesLayout([]byte(card), "0000") {
 				text := strings.ReplaceAll(context, "#", card)
@@ -96,6 +103,14 @@ func TestNumberAfterItsLengthOrAnEscapeIsMaskedWhateverFollows(t *testing.T) {
 	}
 	assert.Equal(t, "15***************F", maskText("15378282246310005F"))
 	assert.Equal(t, "\x13**** **** **** ****8", maskText("\x134012 8888 8888 18818"))
+}
+
+func TestReferenceBeforeACardNumberIsNoIBAN(t *testing.T) {
+	for number := 100_000; number < 101_000; number++ {
+		for _, format := range []string{"PO%d 4111111111111111 x", "SE%d_4111111111111111", "DE%d 4111 1111 1111 1111"} {
+			require.NotContains(t, maskText(fmt.Sprintf(format, number)), "1111")
+		}
+	}
 }
 
 func TestAdjacentDigitsHideNoCardNumber(t *testing.T) {
@@ -130,7 +145,9 @@ func TestOtherNumbersAreKept(t *testing.T) {
 		"23-02-2026 - 05-08-2026", "5715278700727d8470207148727579", "cc4111111111111111", "ACC4111111111111111",
 		"4111111111111111d2913201", "4111111111111111d2912231", "a4111111111111111^", "164012888888881881ab",
 		"%3D4111111111111111bd3e8f0a1c20af7c", `\na378282246310005`, `\u0022a378282246310005`, "1640128888888818810",
-		"4,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1", "41111111,11111111", "4,222,222,222,222", "55555555555559", "3782822463100052",
+		"4,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1", "41111111,11111111",
+		"IN (4111, 1111, 1111, 1111)", "(3782, 822463, 10005)", "[901,4111,1111,1111,1111]", "4111\n1111\n1111\n1111\n5000",
+		"4,222,222,222,222", "55555555555559", "3782822463100052",
 		"\uff10\uff0e4111111111111111", "DE95 4111 1111 1111 1111 00",
 	} {
 		assert.Nil(t, ReplaceCardNumbers([]byte(text)), text)
