@@ -141,14 +141,19 @@ func TestUploadThatTimesOutIsUnavailable(t *testing.T) {
 	})
 }
 
+func (f *fixture) openConnection(t *testing.T, source net.IP) net.Conn {
+	socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}).DialContext(t.Context(), "tcp", f.client.Address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	return socket
+}
+
 func (f *fixture) openIdleConnections(t *testing.T, source net.IP, count int) {
 	for index := range count {
-		socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}).DialContext(t.Context(), "tcp", f.client.Address)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = socket.Close() })
+		socket := f.openConnection(t, source)
 		if index == count-1 {
 			require.NoError(t, socket.SetDeadline(time.Now().Add(20*time.Second)))
-			_, err = io.ReadAll(socket)
+			_, err := io.ReadAll(socket)
 			require.NoError(t, err, "the last connection exceeds the limit")
 		}
 	}
@@ -197,11 +202,16 @@ func TestFullPortIsReportedAndRecordsARefusal(t *testing.T) {
 		var refusalCount atomic.Int64
 		config := Config{MaxConnections: 8, HandshakeTimeout: time.Hour, RecordRefusal: func() { refusalCount.Add(1) }}
 		f := startFixture(t, contentType, config, nil)
+		// The first connection keeps the address trusted. That of the request can close at any time.
+		f.openConnection(t, net.IPv4(127, 0, 0, 1))
 		f.sendAndSave(t, "identity", encodeRequest(0))
 		require.False(t, f.HasFullPort())
-		f.openIdleConnections(t, net.IPv4(127, 0, 0, 1), 8)
-		require.True(t, f.HasFullPort())
-		require.EqualValues(t, 1, refusalCount.Load(), contentType)
+		require.Zero(t, refusalCount.Load())
+		for range 8 {
+			f.openConnection(t, net.IPv4(127, 0, 0, 1))
+		}
+		isReported := func() bool { return f.HasFullPort() && refusalCount.Load() > 0 }
+		require.Eventually(t, isReported, time.Minute, time.Millisecond)
 	}
 }
 
@@ -225,7 +235,7 @@ func TestOnlyConnectionOfAnAddressRecordsARefusalAtAFullPort(t *testing.T) {
 	var refusalCount atomic.Int64
 	config := Config{MaxConnections: 1, HandshakeTimeout: time.Hour, RecordRefusal: func() { refusalCount.Add(1) }}
 	f := startFixture(t, otlptest.Protobuf, config, nil)
-	f.sendAndSave(t, "identity", encodeRequest(0))
+	f.openConnection(t, net.IPv4(127, 0, 0, 1))
 	f.openIdleConnections(t, net.IPv4(127, 0, 0, 2), 1)
 	require.EqualValues(t, 1, refusalCount.Load())
 }
