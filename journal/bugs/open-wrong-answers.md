@@ -19,3 +19,5 @@ Found by model testers on b00fde79. All are open, and no fix has been tried. The
 | `--tag otel.status_code=error` matches nothing. | The comparison has the letter case of the shape. |
 | A delayed change undoes a later one. | Only a deletion requires the base version. |
 | A keep rule's evaluation causes refusals, and its matches delay decisions. | Rules run in a request's scan without a budget, and admission does not look at the decision lag. |
+
+A tester also found twelve bugs of the web page, which docs/known-issues.md lists. `test/interop/browser/open_bugs.js` shows six of them.

@@ -4,9 +4,12 @@ package interop
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,28 +17,61 @@ import (
 
 	"flowdedup/internal/platform/model"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 )
 
 // markupName would run a script or change the layout if any view parsed it as HTML.
 const markupName = `<img src=x onerror="document.title='injected'"></td></table><script>alert(1)</script>"'&amp;#?/`
 
-// TestWebPage drives Chromium, from PATH or $CHROMIUM. Set $SCREENSHOT_DIRECTORY to keep a picture of each view.
-func TestWebPage(t *testing.T) {
-	t.Parallel()
-	runProgram(t, "browser", nil, "npm", "ci", "--ignore-scripts", "--no-audit")
-	runProgram(t, "browser", nil, "node_modules/.bin/tsc", "--project", "../../../internal/query/ui")
+var installBrowserPackages = sync.OnceValue(func() error {
+	command := exec.Command("npm", "ci", "--ignore-scripts", "--no-audit")
+	command.Dir = "browser"
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return nil
+})
+
+// findChromium returns the program from PATH or $CHROMIUM, or skips t.
+func findChromium(t *testing.T) string {
 	chromium, err := exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 	if err != nil {
 		t.Skipf("Chromium is not installed: %v", err)
 	}
+	return chromium
+}
+
+func listScriptVariables(chromium string, cluster *harness.Cluster) []string {
+	return []string{
+		"CHROMIUM=" + chromium, "PAGE_URL=http://" + cluster.Nodes[1].API + "/", "MARKUP_NAME=" + markupName,
+		"OTLP_URL=http://" + cluster.Nodes[0].OTLPHTTP + "/v1/traces", fmt.Sprint("NODE_PID=", cluster.Nodes[1].PID),
+		fmt.Sprintf("OTHER_NODE_PIDS=%d %d", cluster.Nodes[0].PID, cluster.Nodes[2].PID),
+		fmt.Sprint("BUCKET_MILLISECONDS=", cluster.Bucket.Milliseconds()),
+		fmt.Sprint("RECOGNITION_MILLISECONDS=", (cluster.Window + cluster.Lookback).Milliseconds()),
+	}
+}
+
+func TestWebPageHasNoneOfItsKnownBugs(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, installBrowserPackages())
+	chromium := findChromium(t)
+	cluster := harness.Start(t, harness.Options{Window: 20 * time.Second, Bucket: time.Hour, Lookback: 5 * time.Minute})
+	output := runProgram(t, "browser", listScriptVariables(chromium, cluster), "node", "open_bugs.js")
+	var failure error
+	if strings.Contains(output, "shown: ") {
+		failure = errors.New(output)
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
+// TestWebPage drives Chromium. Set $SCREENSHOT_DIRECTORY to keep a picture of each view.
+func TestWebPage(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, installBrowserPackages())
+	runProgram(t, "browser", nil, "node_modules/.bin/tsc", "--project", "../../../internal/query/ui")
+	chromium := findChromium(t)
 	runScript := func(t *testing.T, cluster *harness.Cluster, script string) {
-		runProgram(t, "browser", []string{
-			"CHROMIUM=" + chromium, "PAGE_URL=http://" + cluster.Nodes[1].API + "/", "MARKUP_NAME=" + markupName,
-			"OTLP_URL=http://" + cluster.Nodes[0].OTLPHTTP + "/v1/traces", fmt.Sprint("NODE_PID=", cluster.Nodes[1].PID),
-			fmt.Sprintf("OTHER_NODE_PIDS=%d %d", cluster.Nodes[0].PID, cluster.Nodes[2].PID),
-			fmt.Sprint("BUCKET_MILLISECONDS=", cluster.Bucket.Milliseconds()),
-			fmt.Sprint("RECOGNITION_MILLISECONDS=", (cluster.Window + cluster.Lookback).Milliseconds()),
-		}, "node", script)
+		runProgram(t, "browser", listScriptVariables(chromium, cluster), "node", script)
 	}
 	t.Run("demo", func(t *testing.T) {
 		t.Parallel()

@@ -21,13 +21,14 @@ import (
 func TestMain(m *testing.M) { os.Exit(harness.RunTests(m)) }
 
 // runProgram runs argv in directory, with environment added to this process's, and requires exit code 0.
-func runProgram(t *testing.T, directory string, environment []string, argv ...string) {
+func runProgram(t *testing.T, directory string, environment []string, argv ...string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 	command.Dir = directory
 	command.Env = append(command.Environ(), environment...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%v\n%s", argv, output)
+	return string(output)
 }
 
 // buildTool builds a package of the tools module and returns the path of the binary.
