@@ -55,7 +55,7 @@ func TestChangedOptionsApplyOnceAndNeverShortenRetention(t *testing.T) {
 	require.Equal(t, []api.Duration{api.Duration(time.Second)}, config.GetLatestIdentity().DurationThresholds)
 	require.Equal(t, 5000, config.MaxGroupTraces)
 
-	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=30d", "--tag-keys=region",
+	harness.RunCommand(t, "config", "set", "--api", node.API, "--retention=30d", "--yes", "--tag-keys=region",
 		"--max-sibling-count=0", "--duration-thresholds=")
 	node.WipeDisk()
 	config = restartWithFlags(flags...)

@@ -136,8 +136,8 @@ func convertToSymbol(character rune) byte {
 }
 
 // literalPrefixes lists what precedes a number that begins inside an ambiguous escape: the wildcard of SQL's LIKE, the
-// start of a magnetic stripe's first track, a null byte and the separator of a Windows path. Of several backslashes, the
-// last begins such a prefix.
+// start of a magnetic stripe's first track, a null byte and the separator of a Windows path. Of several backslashes,
+// the last begins such a prefix.
 var literalPrefixes = [...]string{"%25B", "%B", "%u", "%", `\0`, `\x`, `\u`, `\`}
 
 // measureAmbiguousEscape returns the size of the literalPrefixes element with which text starts if four digits follow
