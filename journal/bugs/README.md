@@ -245,3 +245,45 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [decreasing-counters.md](decreasing-counters.md) | Traffic counters decreased after a loss or a restore |
 | [diluted-tail.md](diluted-tail.md) | `changes` missed a deploy with 3% slow requests |
 | [large-traces-wait-for-each-other.md](large-traces-wait-for-each-other.md) | A slow large trace delayed the later ones of its shard |
+| [erasure-selection.md](erasure-selection.md) | An erasure confused the windows of a trace ID, and a window with its late spans |
+| [erased-logs-remained.md](erased-logs-remained.md) | `erase status` said `complete` while log files had the values |
+| [hidden-windows.md](hidden-windows.md) | One window of a reused trace ID hid the others |
+| [archive-expiry.md](archive-expiry.md) | The archive's expiry depended on uploads and on which nodes were up |
+| [archive-errors.md](archive-errors.md) | An error of the archive was either final or stopped everything |
+| [archive-uploads.md](archive-uploads.md) | The archive gave up periods that it had the time to upload |
+| [restore-and-archive.md](restore-and-archive.md) | A restore trusted other incarnations' uploads, and unsynced files |
+| [agent-and-incarnations.md](agent-and-incarnations.md) | An agent sent production's spans to a restore drill |
+| [agent-answers.md](agent-answers.md) | An agent's answer left out rejected spans, or attempts |
+| [spool-replay-tears-traces.md](spool-replay-tears-traces.md) | The replay tore slow traces, and waited for the age of a backup |
+| [spool-undeliverable-requests.md](spool-undeliverable-requests.md) | One spooled request delayed or refused others |
+| [spool-slow-link-and-hung-disk.md](spool-slow-link-and-hung-disk.md) | A slow link or a hung disk kept a spooling agent from a healthy cluster |
+| [agent-connections.md](agent-connections.md) | A proxy's reload, the authority, old certificates, and agents that gathered in an upgrade |
+| [shard-read-timeouts.md](shard-read-timeouts.md) | A slow read of a shard never finished, and downloads aborted each other |
+| [variants-stop-verdicts.md](variants-stop-verdicts.md) | Variants of one large flow stopped all verdicts |
+| [one-record-stops-verdicts.md](one-record-stops-verdicts.md) | One lost or large record stopped all later verdicts |
+| [logs-block-storing.md](logs-block-storing.md) | Storing and the release of logs waited for each other |
+| [keep-rule-fills-store.md](keep-rule-fills-store.md) | A keep rule filled the store after its pause |
+| [exhausted-inodes.md](exhausted-inodes.md) | Nodes used up their inodes |
+| [large-spans-exceed-memory.md](large-spans-exceed-memory.md) | Large spans and small budgets exceeded the memory budget |
+| [millions-of-links.md](millions-of-links.md) | Millions of links exceed a budget of 512 MiB (open) |
+| [stored-traces-in-links-and-pins.md](stored-traces-in-links-and-pins.md) | Links and pins could not use a trace that was already stored |
+| [marks-without-a-cluster-fault.md](marks-without-a-cluster-fault.md) | One client, or a planned removal, marked every record |
+| [link-scan-of-a-long-stop.md](link-scan-of-a-long-stop.md) | The link scan visited every empty bucket of a long stop |
+| [export-refused-traces.md](export-refused-traces.md) | Refused traces held back the export of the others |
+| [slow-verification.md](slow-verification.md) | The verifier took exponential time in a trace's unknown attempts |
+| [bad-sectors.md](bad-sectors.md) | Bad sectors that were never recognized |
+| [slow-stored-blocks.md](slow-stored-blocks.md) | One disk with slow reads made stored buckets unreadable |
+| [damaged-blob-files.md](damaged-blob-files.md) | A damaged blob file made Pebble panic |
+| [rolled-back-quorums.md](rolled-back-quorums.md) | Writes of a rolled-back quorum were lost without a mark (partly open) |
+| [audit-log-gaps.md](audit-log-gaps.md) | The audit log missed reads |
+| [benchmark-run-with-three-violations.md](benchmark-run-with-three-violations.md) | A benchmark without faults had three violations, one of them of P1 |
+| [collector-file-masked-nothing.md](collector-file-masked-nothing.md) | The shipped Collector file led to no masking |
+| [filter-precedence.md](filter-precedence.md) | `a \|\| b && c` selected other traces than in Tempo |
+| [masking-rule.md](masking-rule.md) | The masker destroyed other values, and missed card numbers |
+| [masking-without-a-lease.md](masking-without-a-lease.md) | A node without the metadata ignored a new `mask` |
+| [open-wrong-answers.md](open-wrong-answers.md) | Reports, traffic metrics and searches that mislead |
+| [refusal-alert-behind-agents.md](refusal-alert-behind-agents.md) | `FlowdedupRefusingSpans` stayed silent behind agents |
+| [small-command-failures.md](small-command-failures.md) | Commands that failed, or gave a wrong remedy |
+| [unconfirmed-deletion.md](unconfirmed-deletion.md) | A missing terminal confirmed a deletion |
+| [verifier-accepted-masked-ids.md](verifier-accepted-masked-ids.md) | The verifier accepted destroyed IDs |
+| [verifier-excused-late-work.md](verifier-excused-late-work.md) | The verifier excused missing kept traces and late archived links |
