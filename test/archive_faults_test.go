@@ -43,6 +43,8 @@ type archiveFault struct {
 	// The reads of the objects whose names contain unreadable fail, or hang if isHung is true.
 	unreadable []string
 	isHung     bool
+	// Each of listingPageCount pages delays a deletion by a second.
+	listingPageCount int
 }
 
 // faultyArchive is one node's access to the archive of an archiveCluster.
@@ -110,11 +112,17 @@ func (a faultyArchive) ReadRange(ctx context.Context, name string, offset int64,
 	return data, err
 }
 
-func (a faultyArchive) DeleteBefore(ctx context.Context, directory, base string) error {
+func (a faultyArchive) DeleteBefore(ctx context.Context, directory, base string, recordProgress func()) error {
 	if a.fault.Load().rejectsDeletions {
 		return errInjected
 	}
-	return a.selectStore(ctx).DeleteBefore(ctx, directory, base)
+	for range a.fault.Load().listingPageCount {
+		if err := host.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		recordProgress()
+	}
+	return a.selectStore(ctx).DeleteBefore(ctx, directory, base, recordProgress)
 }
 
 // repeat is a trace that is not stored unless a link leads to it.
@@ -242,6 +250,68 @@ func TestExpiredObjectsAreDeletedWhileUploadsFail(t *testing.T) {
 		c.setFault(archiveFault{rejectsWrites: true})
 		c.waitUntil("the deletion", 5, func() bool { return !c.hasObjects(early) })
 	})
+}
+
+func TestDeletionThatMakesProgressHasNoDeadline(t *testing.T) {
+	runWithArchive(t, archiveOptions{retention: 20 * time.Second}, func(t *testing.T, c *archiveCluster) {
+		c.setFault(archiveFault{listingPageCount: 20})
+		early := c.sendRepeat()
+		c.waitUntil("the upload", 10, func() bool { return c.hasObjects(early) })
+		c.waitUntil("the deletion", 40, func() bool { return !c.hasObjects(early) })
+		require.Equal(t, api.HealthOK, c.getStatus().Health, c.describeProblems())
+	})
+}
+
+// restartWithStores restarts all nodes at once.
+func (c *archiveCluster) restartWithStores(stores []host.ObjectStore) {
+	c.StopNodes()
+	for index, store := range stores {
+		c.Hosts[index].Archive = store
+	}
+	c.StartNodes()
+	c.WaitUntilReady()
+}
+
+func TestOnlyAURLThatWorksReplacesTheArchive(t *testing.T) {
+	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
+		before := c.sendRepeat()
+		c.waitForRelease(before)
+		other := faultyArchive{ObjectStore: objectstore.NewDirectory(c.disk, "/other"), fault: &c.fault}
+		c.setFault(archiveFault{rejectsWrites: true})
+		c.restartWithStores([]host.ObjectStore{other, other, other})
+		c.waitUntil("the status names the error", 15, func() bool {
+			return strings.Contains(fmt.Sprint(c.getStatus().Notices), errInjected.Error())
+		})
+		c.restartWithStores(c.stores)
+		c.setFault(archiveFault{})
+		c.waitForRelease(c.sendRepeat())
+		require.NoError(t, c.readTrace(before))
+
+		c.restartWithStores([]host.ObjectStore{other, other, other})
+		c.waitUntil("the replacement", 5, func() bool { return c.getStatus().Archive.URL == other.GetURL() })
+	})
+}
+
+func TestOnlyNodeWithAccessUploadsEveryPeriod(t *testing.T) {
+	for name, fault := range map[string]archiveFault{
+		"route": {isCutOff: [3]bool{1: true}}, "mount": {isUnmounted: [3]bool{1: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithArchive(t, archiveOptions{lookback: 15 * time.Second}, func(t *testing.T, c *archiveCluster) {
+				c.waitForRelease(c.sendRepeat())
+				c.setFault(fault)
+				c.waitUntil("the status names the node", 15, func() bool {
+					return strings.Contains(c.describeProblems(), "cannot")
+				})
+				c.StopNode(2)
+				time.Sleep(15 * archivePeriod)
+				during := c.sendRepeat()
+				c.waitForRelease(during)
+				require.False(t, c.isMissed(during))
+				require.True(t, c.hasObjects(during))
+			})
+		})
+	}
 }
 
 func TestLinksAndUploadsSurviveAMissingMount(t *testing.T) {

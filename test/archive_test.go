@@ -189,7 +189,7 @@ func TestS3DeletesOnlyTheExpiredObjectsOfOneDirectory(t *testing.T) {
 		_, _ = io.WriteString(output, "4")
 		return io.ErrNoProgress
 	}))
-	require.NoError(t, store.DeleteBefore(t.Context(), "a", "3"))
+	require.NoError(t, store.DeleteBefore(t.Context(), "a", "3", func() {}))
 	var names []string
 	options := minio.ListObjectsOptions{Recursive: true}
 	for object := range server.Client.ListObjectsIter(t.Context(), harness.S3Bucket, options) {

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
 	"flowdedup/internal/platform/model"
+	"flowdedup/internal/platform/objectstore"
 )
 
 // A node that lacks a mount finds an empty directory at the archive's URL. So only an object that the cluster has
@@ -21,6 +23,24 @@ const (
 	recentProbeCount = 3
 	accessTimeout    = 10 * time.Second
 )
+
+// uncheckedURLFailure is the initial state.ArchiveStatus.URLFailure.
+const uncheckedURLFailure = "the URL is not checked yet"
+
+// checkReplacementURL clears state.ArchiveStatus.URLFailure once this node's URL differs from the cluster's and works.
+// A replacement discards the archive's metadata, so a mistyped URL must not cause one.
+func (s *Service) checkReplacementURL(ctx context.Context) {
+	for delay := time.Duration(0); s.status.URLFailure != "" && host.Sleep(ctx, delay) == nil; {
+		delay = passInterval
+		if current := s.config.View.GetState(); current.Archive != nil && s.CheckURL(current) != nil {
+			checkContext, cancel := context.WithTimeout(ctx, accessTimeout)
+			s.setFailure(&s.status.URLFailure, objectstore.CheckAccess(checkContext, s.config.Objects))
+			cancel()
+			period := current.GetArchivePeriod(0)
+			delay = period.To.Sub(period.From) // A failed check can leave an object.
+		}
+	}
+}
 
 // listProbePeriods returns the newest uploaded periods and the oldest one.
 func listProbePeriods(current *state.State) (periods []model.TimeRange) {
@@ -51,6 +71,23 @@ func (s *Service) checkAccess(ctx context.Context, current *state.State) (err er
 		// It takes no read slot, because hung reads may hold all of them.
 		_, err = s.config.Objects.ReadRange(ctx, newObject(current, period).getName(current), 0, 1)
 		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// checkSharedStore returns nil if this node cannot be using a mount point. Unlike checkAccess, it requires every probed
+// object, because a failed upload can leave single ones there.
+func (s *Service) checkSharedStore(ctx context.Context, current *state.State) error {
+	if strings.HasPrefix(current.Archive.URL, "s3:") {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, accessTimeout)
+	defer cancel()
+	err := errors.New("the archive has no uploaded object")
+	for _, period := range listProbePeriods(current) {
+		if _, err = s.config.Objects.ReadRange(ctx, newObject(current, period).getName(current), 0, 1); err != nil {
 			break
 		}
 	}

@@ -96,6 +96,7 @@ func New(config Config) *Service {
 		uploadedCount: factory.NewCounter("uploaded_objects_total", "Objects that this node has written."),
 		skippedCount:  factory.NewCounter("skipped_reads_total", "Reads for links that could not use an object."),
 	}
+	s.status.URLFailure = uncheckedURLFailure
 	s.unreadable.byName = map[string]unreadableObject{}
 	s.uploads, s.uploaderFaults = map[object]*upload{}, map[model.NodeID]uploaderFault{}
 	s.uploadContext, s.stopUploads = context.WithCancel(context.Background())
@@ -145,6 +146,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	defer s.stopUploads()
 	loops.Go(func() { s.runCoordinator(ctx) })
+	loops.Go(func() { s.checkReplacementURL(ctx) })
 	loops.Go(func() { s.runPasses(ctx, s.isCoordinator, s.deleteExpiredObjects, &s.status.DeletionFailure) })
 	loops.Go(func() { s.runPasses(ctx, hasURL, s.updateAccess, &s.status.AccessFailure) })
 	loops.Go(func() { s.runPasses(ctx, hasURL, s.retryUnreadableObjects, new(string)) })
@@ -171,7 +173,7 @@ func (s *Service) runPasses(
 func (s *Service) setFailure(failure *string, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil && *failure == "" {
+	if err != nil && (*failure == "" || *failure == uncheckedURLFailure) {
 		s.config.Logger.Warn("cannot use the archive", "error", err)
 	}
 	*failure = ""

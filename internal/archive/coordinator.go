@@ -208,12 +208,17 @@ func (s *Service) uploadPeriod(
 		return err
 	}
 	periodNumber := int(period.From / (period.To - period.From))
+	// Another node's object shows that this node's directory is the shared one. If none can write it, earlier ones must.
+	isSoleUploader := s.haveOtherNodesFailed(current.Archive) && s.checkSharedStore(ctx, current) == nil
 	for group := range countGroups(current) {
 		nodes := current.Archive.Nodes
-		if group == 0 && len(nodes) > 1 {
-			nodes = nodes[1:] // Only another node's object shows that this node's directory is the shared one.
+		if group == 0 && len(nodes) > 1 && !isSoleUploader {
+			nodes = nodes[1:]
 		}
 		first := (periodNumber + group) % len(nodes)
+		if isSoleUploader {
+			first = 0
+		}
 		startUpload(base.selectGroup(group), slices.Concat(nodes[first:], nodes[:first]))
 	}
 	if err := uploads.Wait(); err != nil {
@@ -223,6 +228,9 @@ func (s *Service) uploadPeriod(
 	close(written)
 	for target := range written {
 		uploads.Go(func() error { return s.checkVisibility(ctx, current, target) })
+	}
+	if isSoleUploader {
+		uploads.Go(func() error { return s.checkSharedStore(ctx, current) })
 	}
 	if err := uploads.Wait(); err != nil {
 		return err

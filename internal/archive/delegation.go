@@ -60,6 +60,15 @@ func (s *Service) describeUploaderFault() string {
 	return ""
 }
 
+// haveOtherNodesFailed reports whether the coordinator has other nodes, and each lacks access or has an uploaderFault.
+func (s *Service) haveOtherNodesFailed(archive *state.Archive) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(archive.Nodes) > 1 && !slices.ContainsFunc(archive.Nodes[1:], func(node model.NodeID) bool {
+		return s.uploaderFaults[node].err == nil && !slices.Contains(archive.NodesWithoutAccess, node)
+	})
+}
+
 // listUploaders returns the nodes to ask, in the order of candidates except that those with a fault come last.
 func (s *Service) listUploaders(archive *state.Archive, candidates []model.NodeID) []model.NodeID {
 	s.mutex.Lock()

@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/platform/host"
@@ -14,9 +16,15 @@ func (s *Service) deleteExpiredObjects(ctx context.Context, current *state.State
 	if s.status.DeletedBefore >= spared.From {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, getStallTimeout(spared))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := s.config.Objects.DeleteBefore(ctx, getDirectory(current), formatTime(spared.From))
+	stallTimer := time.AfterFunc(getStallTimeout(spared), cancel)
+	err := s.config.Objects.DeleteBefore(ctx, getDirectory(current), formatTime(spared.From), func() {
+		stallTimer.Reset(getStallTimeout(spared))
+	})
+	if !stallTimer.Stop() && err != nil {
+		err = fmt.Errorf("no progress for %s: %w", getStallTimeout(spared), err)
+	}
 	if err != nil && (!errors.Is(err, host.ErrMissingDirectory) || len(listProbePeriods(current)) > 0) {
 		return err
 	}

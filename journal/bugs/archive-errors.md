@@ -22,6 +22,17 @@ Spans whose two copies were destroyed before the upload were in no missed period
 coordinator could complete a period alone. The check now must answer, another node builds the first index, and the coordinator checks all objects again at the end, because a mount can return in between. A marker object was rejected, because a lifecycle rule deletes it,
 and the released archives have none.
 
+**Two regressions of this fix,** which a model tester found on three real nodes:
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| One restart of all nodes with a mistyped bucket made 39 of 40 traces unreadable for good. | Without the probe, a URL that had never worked replaced the archive's metadata. | A node checks a URL that differs from the cluster's while it runs, and only a checked URL replaces the archive. | `TestOnlyAURLThatWorksReplacesTheArchive` |
+| With one node down and one without a route, the third missed every period. | Only another node could build the first index. | The coordinator builds it once all others have failed. In a directory it must read every probed index, before and after. | `TestOnlyNodeWithAccessUploadsEveryPeriod` |
+
+A mistyped URL that works, such as another prefix, still starts a new archive, as in the last release. Resuming a former archive was rejected, because its erasures can have been dropped meanwhile.
+A first version asked only whether the others had access, but an index left in a mount point made a node report it.
+In a directory, the first period still needs two nodes with the mount, unless only one node is up.
+
 **A choice.** A link means the latest window of its target, which an unreadable index could hide. Waiting would lose every older target, because those expire first. So after two periods
 the link takes the window that it has found, and stays deferred. A reused ID can then give a group two windows.
 

@@ -95,10 +95,10 @@ func addWriterPeriods(archive *state.Archive, id uint64, periods model.TimeRange
 }
 
 // configureArchive returns a copy of current.Archive that agrees with the options of the live members. Only options
-// that all of them share replace or disable an archive.
+// that all of them share replace or disable an archive, and only a URL that works replaces it.
 func (c *Controller) configureArchive(current *state.State) *state.Archive {
 	statuses, areAllKnown := map[model.NodeID]*state.ArchiveStatus{}, true
-	var urls []string
+	var urls, usableURLs []string
 	for _, member := range current.ListMembers() {
 		switch node := c.nodes[member.Process.Node]; {
 		case member.IsDown:
@@ -106,6 +106,9 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 			areAllKnown = false
 		case node.status.Archive != nil:
 			statuses[member.Process.Node], urls = node.status.Archive, append(urls, node.status.Archive.URL)
+			if current.Archive == nil || node.status.Archive.URLFailure == "" {
+				usableURLs = append(usableURLs, node.status.Archive.URL)
+			}
 		}
 	}
 	if current.Archive == nil && len(urls) == 0 {
@@ -115,11 +118,11 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 	if current.Archive != nil {
 		archive = *current.Archive
 	}
-	if len(urls) > 0 && !slices.Contains(urls, archive.URL) && (areAllKnown || !current.Archive.IsEnabled()) {
-		start, former := getArchiveStart(current), listFormerURLs(current.Archive, urls[0])
-		archive = state.Archive{URL: urls[0], From: start, Cursor: start, FormerURLs: former}
+	if len(usableURLs) > 0 && !slices.Contains(urls, archive.URL) && (areAllKnown || !current.Archive.IsEnabled()) {
+		start, former := getArchiveStart(current), listFormerURLs(current.Archive, usableURLs[0])
+		archive = state.Archive{URL: usableURLs[0], From: start, Cursor: start, FormerURLs: former}
 	}
-	if archive.IsDisabled && len(urls) > 0 {
+	if archive.IsDisabled && slices.Contains(urls, archive.URL) {
 		archive.IsDisabled = false
 		skipPeriods(&archive, getArchiveStart(current))
 	}

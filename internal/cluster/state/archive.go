@@ -50,6 +50,8 @@ type Archive struct {
 type ArchiveStatus struct {
 	URL       string
 	Retention time.Duration
+	// URLFailure is empty once the node has shown that URL works. It checks only a URL other than Archive.URL.
+	URLFailure string `cbor:",omitempty"`
 	// Uploaded lists the complete periods from Archive.Cursor on that the node knows of as a coordinator.
 	Uploaded []model.TimeRange `cbor:",omitempty"`
 	// WriterID is the Archive.WriterID of Uploaded. Those of its periods in which no stream was open are in Inherited if

@@ -23,5 +23,6 @@ type ObjectStore interface {
 	ReadRange(ctx context.Context, name string, offset int64, size int) ([]byte, error)
 	// DeleteBefore deletes the objects of directory whose base names are less than base. It continues after an
 	// object that it cannot delete, and returns the first error.
-	DeleteBefore(ctx context.Context, directory, base string) error
+	// Until an error, it calls recordProgress as it proceeds.
+	DeleteBefore(ctx context.Context, directory, base string, recordProgress func()) error
 }

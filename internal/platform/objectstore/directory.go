@@ -133,7 +133,7 @@ func (s *directoryStore) ReadRange(ctx context.Context, name string, offset int6
 	return data, nil
 }
 
-func (s *directoryStore) DeleteBefore(ctx context.Context, directory, base string) error {
+func (s *directoryStore) DeleteBefore(ctx context.Context, directory, base string, recordProgress func()) error {
 	return s.runOperation(ctx, func() error {
 		names, err := s.disk.List(s.disk.PathJoin(s.root, directory))
 		if errors.Is(err, fs.ErrNotExist) {
@@ -145,6 +145,9 @@ func (s *directoryStore) DeleteBefore(ctx context.Context, directory, base strin
 			}
 			if failure := s.disk.Remove(s.disk.PathJoin(s.root, directory, name)); !errors.Is(failure, fs.ErrNotExist) {
 				err = cmp.Or(err, failure)
+			}
+			if err == nil {
+				recordProgress()
 			}
 		}
 		if err == nil && len(names) > 0 && slices.Max(names) < base {

@@ -75,7 +75,7 @@ func checkDirectory(ctx context.Context, store host.ObjectStore, directory strin
 		_, err = store.ReadRange(ctx, name, 1, 1) // A server that ignores Range fails only for an offset above 0.
 	}
 	if err == nil {
-		err = store.DeleteBefore(ctx, directory, "1")
+		err = store.DeleteBefore(ctx, directory, "1", func() {})
 	}
 	if err != nil {
 		return err

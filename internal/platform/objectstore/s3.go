@@ -26,6 +26,8 @@ const (
 	// maxIdleConnectionCount covers the concurrent reads of a search.
 	maxIdleConnectionCount = 128
 	attemptCount           = 3
+	// A listing counts as sorted if its keys ascend over more than a page of listingPageSize keys.
+	listingPageSize = 1000
 )
 
 // errTruncated is the error of a read beyond the end of an object.
@@ -154,16 +156,23 @@ func (s *bucketStore) ReadRange(ctx context.Context, name string, offset int64, 
 	return data, s.describeError("read", name, err)
 }
 
-// DeleteBefore reads the whole listing, because not every store sorts it.
-func (s *bucketStore) DeleteBefore(ctx context.Context, directory, base string) (failure error) {
+// DeleteBefore reads the whole listing unless it is sorted, which not every store does.
+func (s *bucketStore) DeleteBefore(ctx context.Context, directory, base string, recordProgress func()) (failure error) {
 	prefix := path.Join(s.prefix, directory) + "/"
+	previousKey, isSorted, retainedCount := "", true, 0
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil || ctx.Err() != nil {
 			return cmp.Or(failure, s.describeError("list", directory, cmp.Or(object.Err, ctx.Err())))
 		}
+		previousKey, isSorted = object.Key, isSorted && previousKey <= object.Key
 		if object.Key < prefix+base {
 			err := s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{})
 			failure = cmp.Or(failure, s.describeError("delete", path.Join(directory, path.Base(object.Key)), err))
+		} else if retainedCount++; isSorted && retainedCount > listingPageSize {
+			break
+		}
+		if failure == nil { // Otherwise the caller would learn of the failure only after an attempt for each object.
+			recordProgress()
 		}
 	}
 	return cmp.Or(failure, s.describeError("list", directory, ctx.Err()))

@@ -173,7 +173,31 @@ func TestDeletionCoversAnUnsortedListingAndContinuesAfterAnError(t *testing.T) {
 			writer.WriteHeader(http.StatusNoContent)
 		}
 	})
-	require.ErrorContains(t, store.DeleteBefore(t.Context(), "a", "5"), "prefix/a/1")
+	require.ErrorContains(t, store.DeleteBefore(t.Context(), "a", "5", func() {}), "prefix/a/1")
 	require.Len(t, deleted, 1)
 	require.Equal(t, "2", <-deleted)
+}
+
+func TestDeletionReadsOnlyTheStartOfASortedListing(t *testing.T) {
+	t.Parallel()
+	const pageCount = 5
+	for isSorted, expectedCount := range map[bool]int64{true: 2, false: pageCount} {
+		var requestCount atomic.Int64
+		store := openMockBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
+			page := requestCount.Add(1)
+			_, _ = fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>%t</IsTruncated>"+
+				"<NextContinuationToken>%d</NextContinuationToken>", page < pageCount, page)
+			if !isSorted {
+				page = pageCount + 1 - page
+			}
+			for index := range listingPageSize {
+				_, _ = fmt.Fprintf(writer, "<Contents><Key>prefix/a/%d-%04d</Key></Contents>", page, index)
+			}
+			_, _ = io.WriteString(writer, "</ListBucketResult>")
+		})
+		progressCount := 0
+		require.NoError(t, store.DeleteBefore(t.Context(), "a", "0", func() { progressCount++ }))
+		require.Equal(t, expectedCount, requestCount.Load())
+		require.GreaterOrEqual(t, progressCount, listingPageSize)
+	}
 }

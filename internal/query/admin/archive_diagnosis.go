@@ -14,6 +14,9 @@ import (
 // diagnoseArchive describes the archive in an otherwise complete status.
 func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *state.State) {
 	archive, problemCount := current.Archive, len(status.Problems)
+	if archive != nil {
+		diagnoseReplacementURL(status, cluster, archive)
+	}
 	if !archive.IsEnabled() {
 		return
 	}
@@ -35,6 +38,21 @@ func diagnoseArchive(status *api.Status, cluster *state.ClusterStatus, current *
 	if len(status.Problems) > problemCount && status.Health == api.HealthOK {
 		status.Health, status.IsOnlyExportDegraded = api.HealthDegraded, true
 		status.Summary += " The archive needs attention."
+	}
+}
+
+// diagnoseReplacementURL names the first node whose --archive-url cannot replace archive.
+func diagnoseReplacementURL(status *api.Status, cluster *state.ClusterStatus, archive *state.Archive) {
+	for _, node := range cluster.Nodes {
+		reported := node.Status.Archive
+		if !node.Member.IsDown && reported != nil && reported.URL != archive.URL && reported.URLFailure != "" {
+			status.Notices = append(status.Notices, api.Problem{
+				Description: fmt.Sprintf("The --archive-url %s of node %q cannot replace %s: %s", reported.URL,
+					node.Member.Process.Node, archive.URL, reported.URLFailure),
+				Remedy: "Correct the URL, or the node's access to it.",
+			})
+			return
+		}
 	}
 }
 

@@ -102,8 +102,8 @@ func (s faultyStore) ReadRange(ctx context.Context, name string, offset int64, s
 	return data, err
 }
 
-func (s faultyStore) DeleteBefore(ctx context.Context, directory, base string) error {
-	return s.runOperation(ctx, func() error { return s.ObjectStore.DeleteBefore(ctx, directory, base) })
+func (s faultyStore) DeleteBefore(ctx context.Context, directory, base string, recordProgress func()) error {
+	return s.runOperation(ctx, func() error { return s.ObjectStore.DeleteBefore(ctx, directory, base, recordProgress) })
 }
 
 // checkArchive fails if the archive has missed a period although it worked, and machines failed one at a time.
