@@ -198,6 +198,42 @@ func TestReplayKeepsSlowTracesWholeAndMarksThoseThatItTears(t *testing.T) {
 	})
 }
 
+// The second agent is down for three windows in the middle of the first pass, far from the marks of the outage's ends.
+func TestTracesThatARestartingAgentTearsInAReplayAreMarked(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const window, outage = 10 * time.Second, 4 * time.Minute
+		c := simcluster.New(t, model.Settings{Window: window, Bucket: time.Minute, Lookback: window, ShardCount: 2})
+		c.StartNodes()
+		c.WaitUntilReady()
+		agents := []*simulatedAgent{startSpoolingAgent(t, c, "first"), startSpoolingAgent(t, c, "second")}
+		c.StopNodes()
+		for number, start := 0, time.Now(); time.Since(start) < outage; number++ {
+			for index, sender := range agents {
+				answer, _ := sender.postSpans(harness.Span{
+					Trace: harness.NewTraceID(number), ID: uint64(index + 1), Parent: uint64(index), Name: fmt.Sprint(number),
+				})
+				require.Equal(t, http.StatusOK, answer.StatusCode, answer.Body)
+			}
+			time.Sleep(time.Second)
+		}
+		c.StartNodes()
+		time.Sleep(2 * time.Minute)
+		agents[1].stop()
+		agents[1].machine.Kill()
+		time.Sleep(3 * window)
+		agents[1].start()
+		time.Sleep(time.Minute)
+		var failure error
+		for _, record := range listAllRecords(t, c) {
+			if record.SpanCount < 2 && !record.MayBePartial {
+				failure = fmt.Errorf("trace %s is torn, and not marked", record.TraceID)
+			}
+		}
+		knownissues.ExpectFailure(t, failure)
+	})
+}
+
 func TestReplayAfterARestoreTakesTwiceTheOutage(t *testing.T) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		const outage = 30 * time.Second

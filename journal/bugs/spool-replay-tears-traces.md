@@ -33,6 +33,15 @@ link, 567. These designs were considered, and none was built:
 | The recorded refusals | They include partial ones, where a replay at once still reaches the traces' windows. |
 | Mark every late replay | One host could then mark all records, for as long as it stays behind. |
 
+**Still open: a host that is absent during the replay.** A model tester stopped one of two agents for 30 s in the first pass, with a window of 10 s. 38 records lacked a span, and none was marked.
+The node learns of the lag from the late request, and the torn windows have closed by then. `TestTracesThatARestartingAgentTearsInAReplayAreMarked` shows it. These designs were considered, and none was built:
+
+| Design | Why not |
+|---|---|
+| Record the refusal from the request's due time | Refusals before the frontier are final (`GetFinalRefusalsEnd`), so the leader cuts off exactly the part that is needed. |
+| Mark every record during a replay | It marks all live traffic for twice the outage, although usually no trace is torn. |
+| Agents register their backlog, and silence counts as a refusal | It needs leases for agents in the metadata, and still misses a host that boots late. It is the likeliest fix. |
+
 **Costs.**
 - Up to three calls and two synced rewrites for each file, instead of one call.
 - Linked traces in different passes arrive up to four thirds of the outage apart, so from about 4 minutes on, the default `lookback` leaves some links unresolved. Half speed only doubled their distance, so this is a new known issue.
