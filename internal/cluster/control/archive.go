@@ -146,6 +146,12 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 	if retention > archive.Retention || retention > 0 && len(archive.Nodes) == len(current.Members) {
 		archive.Retention = retention
 	}
+	sortArchiveNodes(&archive, statuses)
+	return &archive
+}
+
+// sortArchiveNodes orders archive.Nodes, and sets archive.NodesWithoutAccess.
+func sortArchiveNodes(archive *state.Archive, statuses map[model.NodeID]*state.ArchiveStatus) {
 	slices.Sort(archive.Nodes)
 	lacksAccess := func(node model.NodeID) bool { return statuses[node].AccessFailure != "" }
 	archive.NodesWithoutAccess = nil
@@ -155,7 +161,6 @@ func (c *Controller) configureArchive(current *state.State) *state.Archive {
 		}
 	}
 	archive.Nodes = append(slices.DeleteFunc(archive.Nodes, lacksAccess), archive.NodesWithoutAccess...)
-	return &archive
 }
 
 // listFormerURLs returns state.Archive.FormerURLs for the archive at url, which succeeds replaced.
