@@ -150,13 +150,20 @@ func (s *Service) FindWindows(
 	if err := s.CheckURL(current); err != nil {
 		return nil, err
 	}
-	call := s.newPartialRead(current)
+	// skippedTo has the end of the latest period whose index is unreadable or damaged, by group.
+	call, skippedTo := s.newPartialRead(current), map[int]model.Time{}
 	read := func(ctx context.Context, period model.TimeRange, query *groupQuery) (records assembly.Records, _ error) {
-		target := newObject(current, period).selectGroup(query.group)
+		target, isRead := newObject(current, period).selectGroup(query.group), false
 		err := call.readObject(ctx, target, func() (err error) {
 			records, err = s.readIndex(ctx, current, period, query)
+			isRead = err == nil
 			return err
 		})
+		if !isRead {
+			call.mutex.Lock()
+			defer call.mutex.Unlock()
+			skippedTo[query.group] = max(skippedTo[query.group], period.To)
+		}
 		return records, err
 	}
 	starts.From = max(starts.From, current.Archive.From)
@@ -170,8 +177,9 @@ func (s *Service) FindWindows(
 	// The first late span of a later window can follow the searched periods.
 	coveredTo := starts.To.Add(-2*current.Settings.Window - current.Settings.Lookback)
 	for id, found := range windows {
-		for index := range found {
-			found[index].MayHaveLateSpans = hasLateSpans[id] || found[index].Start >= coveredTo
+		unreadTo := skippedTo[int(id.GetPartition(current.Settings.PartitionCount))/groupSize]
+		for index, window := range found {
+			found[index].MayHaveLateSpans = hasLateSpans[id] || window.Start >= coveredTo || window.Start < unreadTo
 		}
 	}
 	if err != nil || len(call.unread) == 0 {

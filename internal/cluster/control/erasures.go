@@ -68,7 +68,7 @@ func advanceErasures(current *state.State, updates []model.ErasureProgress) {
 		for _, window := range update.Windows {
 			switch position, isListed := slices.BinarySearchFunc(e.Windows, window, model.TraceKey.Compare); {
 			case isListed:
-			case freeCount == 0:
+			case freeCount <= 0 && len(e.Windows) >= model.NarrowWindowCount, freeCount <= -model.ReservedWindowCount:
 				search.UncheckedBefore, search.HasGap = max(search.UncheckedBefore, window.Start+1), true
 			default:
 				e.Windows = slices.Insert(e.Windows, position, window)

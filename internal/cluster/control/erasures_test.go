@@ -71,3 +71,27 @@ func TestSearchOfAnErasureOnlyAdvancesAndStaysWithinItsLimit(t *testing.T) {
 	require.Equal(t, added.Time, advanced.Search.UncheckedBefore)
 	require.Same(t, advanced, advance(model.LateSearch{UncheckedBefore: added.Search.End}))
 }
+
+func TestBroadErasureLeavesWindowsForLaterOnes(t *testing.T) {
+	current := statetest.NewState(t, 3)
+	addWindows := func(count int) *model.Erasure {
+		require.NoError(t, addErasure(current, model.Erasure{Filter: "{}"}))
+		update := model.ErasureProgress{Number: current.Erasures.LastNumber}
+		for index := range count {
+			update.Windows = append(update.Windows, model.TraceKey{Start: model.Time(index + 1)})
+		}
+		advanceErasures(current, []model.ErasureProgress{update})
+		return current.Erasures.List[update.Number-1]
+	}
+	for range 3 {
+		require.True(t, addWindows(model.MaxErasedWindowCount+1).Search.HasGap)
+	}
+	narrow := addWindows(model.NarrowWindowCount)
+	require.Len(t, narrow.Windows, model.NarrowWindowCount)
+	require.False(t, narrow.Search.HasGap)
+	for range model.ReservedWindowCount / model.NarrowWindowCount {
+		narrow = addWindows(model.NarrowWindowCount)
+	}
+	require.True(t, narrow.Search.HasGap)
+	require.Equal(t, model.MaxErasedWindowCount+model.ReservedWindowCount, current.Erasures.CountWindows())
+}

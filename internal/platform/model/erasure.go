@@ -20,8 +20,14 @@ type Erasure struct {
 	Windows []TraceKey  `cbor:",omitempty"`
 }
 
-// MaxErasedWindowCount limits the Windows of all erasures together.
-const MaxErasedWindowCount = 16 << 10
+const (
+	// MaxErasedWindowCount limits the Windows of all erasures together, apart from ReservedWindowCount more.
+	MaxErasedWindowCount = 16 << 10
+	// Only an erasure with fewer than NarrowWindowCount windows takes from ReservedWindowCount, so that a broad erasure
+	// leaves room for later ones.
+	ReservedWindowCount = 4 << 10
+	NarrowWindowCount   = 256
+)
 
 // LateSearch is the progress of the search for the selected windows that have late spans. A window and its late spans
 // are released at different times, so the match of one must be recorded for the other. No field ever decreases.

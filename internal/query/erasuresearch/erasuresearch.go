@@ -5,8 +5,8 @@
 // both exist: one follows the late spans in the logs (logs.go), which the owners of their partitions read
 // (partitions.go), and one visits the stored windows whose late spans are pinned or archived (store.go).
 //
-// The first live member runs both. Their results only accumulate, so two at once do no harm, and a successor continues
-// from the metadata.
+// One member runs each. Their results only accumulate, so two at once do no harm, and a successor continues from the
+// metadata.
 package erasuresearch
 
 import (
@@ -56,19 +56,19 @@ func Run(ctx context.Context, config Config) error {
 	var searches sync.WaitGroup
 	searches.Go(func() {
 		isPending := func(e *model.Erasure) bool { return e.Search != nil && e.Search.CheckedTo < e.Search.End }
-		runRounds(ctx, config, isPending, new(logSearch).runRound, checker.forgetWindows)
+		runRounds(ctx, config, isPending, isFirstLiveMember, new(logSearch).runRound, checker.forgetWindows)
 	})
 	isPending := func(e *model.Erasure) bool { return e.Search != nil && !e.Search.HasCheckedStore }
-	runRounds(ctx, config, isPending, searchStore, func() {})
+	runRounds(ctx, config, isPending, isStoreSearcher, searchStore, func() {})
 	searches.Wait()
 	return nil
 }
 
-// runRounds calls run while this node is the first live member and an erasure satisfies isPending. It calls finish for
+// runRounds calls run while this node satisfies isSearcher and an erasure satisfies isPending. It calls finish for
 // each state in which none does.
 func runRounds(
-	ctx context.Context, config Config, isPending func(*model.Erasure) bool, run func(context.Context, *round) error,
-	finish func(),
+	ctx context.Context, config Config, isPending func(*model.Erasure) bool,
+	isSearcher func(*state.State, model.NodeID) bool, run func(context.Context, *round) error, finish func(),
 ) {
 	for ctx.Err() == nil {
 		current, changed := config.View.WatchState()
@@ -76,7 +76,7 @@ func runRounds(
 		if !hasWork {
 			finish()
 		}
-		if !hasWork || !isFirstLiveMember(current, config.Node) {
+		if !hasWork || !isSearcher(current, config.Node) {
 			_ = notify.Wait(ctx, changed) // The loop checks ctx.
 		} else if err := run(ctx, newRound(config, current, isPending)); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("an erasure's search of late spans will be repeated", "error", err)
@@ -89,6 +89,14 @@ func isFirstLiveMember(current *state.State, node model.NodeID) bool {
 	members := current.ListMembers()
 	index := slices.IndexFunc(members, (*state.Member).IsLive)
 	return index >= 0 && members[index].Process.Node == node
+}
+
+// isStoreSearcher prefers the archive's coordinator, which can read the archive if any member can.
+func isStoreSearcher(current *state.State, node model.NodeID) bool {
+	if archive := current.Archive; archive.IsEnabled() && len(archive.Nodes) > 0 && current.IsLive(archive.Nodes[0]) {
+		return archive.Nodes[0] == node
+	}
+	return isFirstLiveMember(current, node)
 }
 
 // round is one step of a search, for all erasures that need it.

@@ -102,7 +102,7 @@ func (c *partitionChecker) checkWindow(
 		return recovery.MatchLateRecords(ctx, request, set, late)
 	})
 	if found != nil && err == nil {
-		r.addWindow(found, window, r.getFreeCount(model.MaxErasedWindowCount), true)
+		r.addWindow(found, window, r.getFreeCount(model.MaxErasedWindowCount+model.ReservedWindowCount), true)
 	}
 	comparedNumber := c.getComparedNumber(window)
 	if err != nil || comparedNumber >= lastNumber {

@@ -24,7 +24,7 @@ const (
 	maxFailureCount = 256
 )
 
-// searchStore checks the pinned and the archived late spans of all stored windows.
+// searchStore checks the pinned and the archived late spans of all stored windows, and those that wait for the archive.
 func searchStore(ctx context.Context, r *round) error {
 	var checks errgroup.Group
 	var failureCount atomic.Int64
@@ -47,11 +47,12 @@ func searchStore(ctx context.Context, r *round) error {
 		}
 		return nil
 	}
+	pendingError := searchPendingPeriods(ctx, r)
 	err := r.Registry.VisitPinnedWindows(ctx, checkPage)
 	if archive := r.current.Archive; err == nil && archive.IsEnabled() {
 		err = r.Registry.VisitLateWindows(ctx, max(archive.From.Add(-maxTraceLength), 0), checkPage)
 	}
-	err = errors.Join(checks.Wait(), err)
+	err = errors.Join(checks.Wait(), err, pendingError)
 	for _, e := range r.erasures {
 		if err == nil || r.current.Time.Sub(e.Time) > maxRetryTime {
 			search := model.LateSearch{HasCheckedStore: true, HasGap: err != nil}
@@ -66,7 +67,7 @@ func checkStoredWindow(ctx context.Context, r *round, window model.TraceKey) err
 		return recovery.MatchLateSpans(ctx, request, set, window)
 	})
 	if found != nil && err == nil {
-		r.addWindow(found, window, r.getFreeCount(model.MaxErasedWindowCount), true)
+		r.addWindow(found, window, r.getFreeCount(model.MaxErasedWindowCount+model.ReservedWindowCount), true)
 	}
 	return err
 }

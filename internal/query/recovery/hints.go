@@ -119,6 +119,7 @@ func locateWindowLateSpans(
 		from := max(arrivals.From, getRecoverableFrom(r.State))
 		arrivals.To = min(max(from.Add(length), minTo), maxTo)
 		late, _, err := locateLateSpans(ctx, r, window.ID, arrivals, MaxLag)
+		late = selectWindowRecords(late, window.Start)
 		late = slices.DeleteFunc(late, func(record assembly.LateRecord) bool { return record.Window != window })
 		if err != nil || arrivals.To == maxTo || len(late) == 0 || late[len(late)-1].Arrival < arrivals.To.Add(-maxPause) {
 			return late, arrivals, err

@@ -143,11 +143,8 @@ func ReadLateSpans(
 	}
 	for {
 		late, covered, err := locateLateSpans(ctx, r, id, arrivals, maxLag)
-		late = slices.DeleteFunc(late, func(record assembly.LateRecord) bool {
-			return start != 0 && record.Window.Start != 0 && record.Window.Start != start
-		})
 		if err == nil {
-			spans, err = loadFilteredLateSpans(ctx, r, late, &covered)
+			spans, err = loadFilteredLateSpans(ctx, r, selectWindowRecords(late, start), &covered)
 		}
 		if !errors.Is(err, assembly.ErrReleased) {
 			return spans, covered, err

@@ -1,0 +1,36 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"flowdedup/internal/assembly"
+	"flowdedup/internal/platform/model"
+)
+
+func TestLateRecordsWithClampedStartsKeepTheirWindows(t *testing.T) {
+	const maxPause = 100
+	for seed := range uint64(200) {
+		random, now := rand.New(rand.NewPCG(seed, 0)), model.Time(1)
+		var exact, clamped assembly.LateSpans
+		for range 3 {
+			now += model.Time(maxPause + 1 + random.IntN(3)*maxPause)
+			record := assembly.LateRecord{Window: model.TraceKey{Start: now}}
+			reported := record
+			for range 1 + random.IntN(10) {
+				now += model.Time(1 + random.IntN(maxPause))
+				if record.Arrival, reported.Arrival = now, now; random.IntN(2) == 0 {
+					reported.Window.Start = max(reported.Window.Start, now-maxPause-1)
+				}
+				exact, clamped = append(exact, record), append(clamped, reported)
+			}
+		}
+		require.Equal(t, exact, selectWindowRecords(slices.Clone(clamped), 0))
+		window := exact[random.IntN(len(exact))].Window
+		exact = slices.DeleteFunc(exact, func(record assembly.LateRecord) bool { return record.Window != window })
+		require.Equal(t, exact, selectWindowRecords(clamped, window.Start))
+	}
+}
