@@ -13,7 +13,10 @@ import (
 	"flowdedup/test/harness"
 )
 
-const erasedEmail = "ana@example.com"
+const (
+	erasedEmail = "ana@example.com"
+	userFilter  = `{ span.user.id = "u_7" }`
+)
 
 // sendEmailTrace sends a trace with erasedEmail in a period of its own. It is a repeat if name is "payment".
 func (c *archiveCluster) sendEmailTrace(name string) repeat {
@@ -24,7 +27,7 @@ func (c *archiveCluster) sendEmailTrace(name string) repeat {
 	return repeat{id, c.SendSpans(harness.Span{Trace: id, Name: name, Attributes: map[string]any{"email": erasedEmail}})}
 }
 
-// sendLateSpan sends a span of r that the filter of eraseUser matches, a period from now.
+// sendLateSpan sends a span of r that userFilter matches, a period from now.
 func (c *archiveCluster) sendLateSpan(r repeat) repeat {
 	time.Sleep(archivePeriod)
 	span := harness.Span{Trace: r.id, ID: 2, Parent: 1, Name: "send mail", Attributes: map[string]any{"user.id": "u_7"}}
@@ -32,7 +35,7 @@ func (c *archiveCluster) sendLateSpan(r repeat) repeat {
 }
 
 func (c *archiveCluster) eraseUser() {
-	_, err := c.Client.AddErasure(c.t.Context(), api.ErasureRequest{Where: `{ span.user.id = "u_7" }`})
+	_, err := c.Client.AddErasure(c.t.Context(), api.ErasureRequest{Where: userFilter})
 	require.NoError(c.t, err)
 }
 

@@ -21,3 +21,17 @@
 - While uploads trail the lookback, each erasure with a filter copies the pending periods' records to one node. That is not measured.
 - With such an erasure, a link to a window before a damaged index of its group waits until that index expires.
 - The metadata can have 20,480 windows instead of 16,384.
+
+## Open
+
+Each has a row in the [known issues](../../docs/known-issues.md). None of the remedies below was tried.
+
+| Bug | Why it stays |
+|---|---|
+| A clamped start is repaired only while an earlier late record of the trace is readable. Without an archive, that is rarely so. | The record alone looks like one of a later window that has been released. It needs a mark, or the time of the upgrade. |
+| A stored window from over an hour before the archive's start is not checked for archived late spans. It has no test of its own. | The search would read the archive for every retained window with late spans. |
+| The late spans of a window that was gone before the erasure are omitted for every user. | Nothing is left to compare with the filter. |
+| The windows are limited, and stay until their erasure is dropped. | They are in the metadata, which every node has. They belong in the shards. |
+| While no node can read the archive, the rewriting waits for an hour. The release did not wait. | A shard records one number for a finished erasure, so it cannot rewrite the direct matches first. |
+| `--dry-run` omits matches by unpinned late spans. | It would have to run both searches inside one request. |
+| Adding 100 erasures with filters, one after the other, takes 308 s. It took 61 s before the search existed. | By the code, each request waits until its own moment is assembled and searched, so that the next read omits late matches. Returning earlier would give that up. Not profiled. |

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"flowdedup/internal/cluster/state"
 	"flowdedup/internal/cluster/state/statetest"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 func TestErasureStaysUntilItsSpansHaveExpiredEverywhere(t *testing.T) {
@@ -94,4 +96,19 @@ func TestBroadErasureLeavesWindowsForLaterOnes(t *testing.T) {
 	}
 	require.True(t, narrow.Search.HasGap)
 	require.Equal(t, model.MaxErasedWindowCount+model.ReservedWindowCount, current.Erasures.CountWindows())
+}
+
+func TestErasureRecordsAnyNumberOfLateMatches(t *testing.T) {
+	current := statetest.NewState(t, 3)
+	require.NoError(t, addErasure(current, model.Erasure{Filter: "{}"}))
+	update := model.ErasureProgress{Number: 1}
+	for index := range 30_000 {
+		update.Windows = append(update.Windows, model.TraceKey{Start: model.Time(index + 1)})
+	}
+	advanceErasures(current, []model.ErasureProgress{update})
+	var failure error
+	if current.Erasures.List[0].Search.HasGap {
+		failure = errors.New("the erasure lacks windows that match by a late span")
+	}
+	knownissues.ExpectFailure(t, failure)
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"flowdedup/internal/assembly"
 	"flowdedup/internal/platform/model"
+	"flowdedup/test/knownissues"
 )
 
 func TestLateRecordsWithClampedStartsKeepTheirWindows(t *testing.T) {
@@ -33,4 +35,14 @@ func TestLateRecordsWithClampedStartsKeepTheirWindows(t *testing.T) {
 		exact = slices.DeleteFunc(exact, func(record assembly.LateRecord) bool { return record.Window != window })
 		require.Equal(t, exact, selectWindowRecords(clamped, window.Start))
 	}
+}
+
+func TestClampedLateRecordKeepsItsWindowAfterTheEarlierOnesExpire(t *testing.T) {
+	const start = 1000
+	late := assembly.LateSpans{{Window: model.TraceKey{Start: start + 500}, Arrival: start + 600}}
+	var failure error
+	if len(selectWindowRecords(late, start)) == 0 {
+		failure = errors.New("the record belongs to no window")
+	}
+	knownissues.ExpectFailure(t, failure)
 }
