@@ -104,3 +104,13 @@ func TestErasedTraceStaysErasedIfTheArchiveMissesItsLateSpan(t *testing.T) {
 		require.True(t, c.hasEmail(repeat{id: other}))
 	})
 }
+
+func TestStoredTraceIsReadByAnImpreciseTimeWhileTheArchiveIsDown(t *testing.T) {
+	runWithArchive(t, archiveOptions{}, func(t *testing.T, c *archiveCluster) {
+		stored := c.sendEmailTrace("refund")
+		c.waitForRelease(repeat{arrival: stored.arrival.Add(10 * time.Second)})
+		c.setFault(archiveFault{isUnmounted: [3]bool{true, true, true}})
+		require.NoError(t, c.readTrace(repeat{stored.id, stored.arrival.Add(8 * time.Second)}))
+		require.Error(t, c.readTrace(repeat{stored.id, stored.arrival.Add(time.Hour)}), "the archive may have that window")
+	})
+}

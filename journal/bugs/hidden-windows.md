@@ -15,3 +15,9 @@ half a lookback of a known window needs no search, because two windows are at le
 
 **Tests.** `TestEveryRouteFindsTheStoredArchivedAndRecentWindowsOfAnID`, `TestReleaseOfAWindowDoesNotHideTheNextOne`, `TestNarrowedSearchesFindTheNearestWindowInAnyOrder` and
 `TestExplanationOfAWindowWithoutRecordsHasItsSummary`.
+
+## A regression of the nearest window
+
+A model tester saw 503 for a stored trace with an imprecise `time` while the archive was down, because a nearer window could have been there. The release answered. Now a window within ten minutes
+of `time` is returned if the archive fails or takes 4 s, as the release did. The cost: during an outage, a reused ID can give a window that is not the nearest, which only `Flowdedup-Window-Start` shows.
+`TestStoredTraceIsReadByAnImpreciseTimeWhileTheArchiveIsDown` has the case.

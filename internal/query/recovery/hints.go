@@ -59,7 +59,8 @@ func (n *nearestWindow) narrowRange(starts model.TimeRange) model.TimeRange {
 }
 
 // FindNearestStart returns the start of the window of id that is nearest to hint, or zero if it has none. It considers
-// storedStarts and, if recovers is true, the recent and the archived windows.
+// storedStarts and, if recovers is true, the recent and the archived windows. It does without an unreadable archive if
+// another window is within hintMargin, so the answer must name its window.
 func FindNearestStart(
 	ctx context.Context, r *query.Request, id model.TraceID, hint model.Time, storedStarts []model.Time, recovers bool,
 ) (model.Time, error) {
@@ -80,7 +81,11 @@ func FindNearestStart(
 		}
 		var archived []assembly.Window
 		searched := nearest.narrowRange(model.TimeRange{From: starts.From, To: min(starts.To, recent.Known.From)})
-		archived, _, err = searchArchive(ctx, r, id, searched)
+		isOptional := nearest.start != 0 && ListStartRanges(r, hint)[0].Contains(nearest.start)
+		_, err = TryArchive(ctx, r, isOptional, func(ctx context.Context) (err error) {
+			archived, _, err = searchArchive(ctx, r, id, searched)
+			return err
+		})
 		for _, window := range archived {
 			nearest.addWindow(window.Start)
 		}
