@@ -23,10 +23,10 @@ type Erasure struct {
 const (
 	// MaxErasedWindowCount limits the Windows of all erasures together, apart from ReservedWindowCount more.
 	MaxErasedWindowCount = 16 << 10
-	// Only an erasure with fewer than NarrowWindowCount windows takes from ReservedWindowCount, so that a broad erasure
-	// leaves room for later ones.
+	// ReservedWindowCount is the room that a broad erasure leaves for later ones.
 	ReservedWindowCount = 4 << 10
-	NarrowWindowCount   = 256
+	// NarrowWindowCount is the number of Windows from which an erasure takes nothing from ReservedWindowCount.
+	NarrowWindowCount = 256
 )
 
 // LateSearch is the progress of the search for the selected windows that have late spans. A window and its late spans

@@ -29,8 +29,8 @@ func inferVersion6Windows(ctx context.Context, r *query.Request, late assembly.L
 // selectWindowRecords returns the records of late, which is of one trace ID, that belong to the window that opened at
 // start or to an unknown one. If start is zero, it returns all. It corrects the starts in place.
 //
-// Assembly clamps the start of a long trace, in format version 6 as soon as it has left the lookback. A window opens only
-// after the last arrival of the previous one, so a start that is not after the previous record's arrival is clamped.
+// Assembly clamps the start of a long trace, in format version 6 as soon as it has left the lookback. A window opens
+// only after the previous one's last arrival, so a start that is not after the previous record's arrival is clamped.
 func selectWindowRecords(late assembly.LateSpans, start model.Time) assembly.LateSpans {
 	late = slices.DeleteFunc(late, func(record assembly.LateRecord) bool {
 		return record.Window.Start != 0 && record.Window.Start < start
