@@ -3,6 +3,7 @@ package ingest
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"flowdedup/internal/otlp"
 	"flowdedup/internal/otlp/otlptest"
 	"flowdedup/internal/otlp/summary"
+	"flowdedup/internal/platform/model"
 )
 
 // abandoningTracker is a caller that abandons its request during CorrectSuspension.
@@ -47,4 +49,30 @@ func TestRequestPastItsArrivalDeadlineIsAbandonedAndRecordsNoRefusal(t *testing.
 	defer request.releaseMemory()
 	require.NoError(t, request.appendPayload(encodeRequest(0)))
 	require.Equal(t, abandoned, f.recordFailure(request.startAppend(new(summary.Batch))).outcome)
+}
+
+// delayingTracker belongs to a node that has missed every deadline.
+type delayingTracker struct {
+	CommitTracker
+	missedDeadline *model.Time
+}
+
+func (delayingTracker) CorrectSuspension() error                         { return nil }
+func (delayingTracker) HasMissedDeadline(model.Time, time.Duration) bool { return true }
+func (d delayingTracker) RecordMissedDeadline(deadline model.Time)       { *d.missedDeadline = deadline }
+
+func TestRequestThatTheNodeDelaysPastItsArrivalDeadlineRecordsARefusal(t *testing.T) {
+	var refusalCount atomic.Int64
+	tracker := delayingTracker{missedDeadline: new(model.Time)}
+	config := Config{CommitTracker: tracker, RecordRefusal: func() { refusalCount.Add(1) }}
+	f := startFixture(t, otlptest.Protobuf, config, nil)
+	header := grpcserver.Header{Method: otlp.ExportMethod, Caller: waitingCaller{}, ArrivalDeadline: "1"}
+	call, err := f.newHandler().StartCall(header)
+	require.NoError(t, err)
+	request := &call.(*grpcCall).export
+	defer request.releaseMemory()
+	require.NoError(t, request.appendPayload(encodeRequest(0)))
+	require.Equal(t, refused, f.recordFailure(request.startAppend(new(summary.Batch))).outcome)
+	require.EqualValues(t, 1, refusalCount.Load())
+	require.EqualValues(t, 1, *tracker.missedDeadline)
 }

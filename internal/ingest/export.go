@@ -277,11 +277,21 @@ func (e *export) startAppend(batch *summary.Batch) (err error) {
 			return nil
 		}
 		if errors.Is(err, stream.ErrPastDeadline) {
-			return &requestError{abandoned, err}
+			return e.recordLateAttempt(err)
 		} else if !errors.Is(err, stream.ErrStaleRules) {
 			break
 		}
 	}
+	return &requestError{refused, err}
+}
+
+// recordLateAttempt classifies err, which is stream.ErrPastDeadline. It is a refusal if the node has caused the delay.
+func (e *export) recordLateAttempt(err error) error {
+	tracker := e.receiver.config.CommitTracker
+	if tracker == nil || !tracker.HasMissedDeadline(e.arrivalDeadline, time.Since(e.receivedAt)) {
+		return &requestError{abandoned, err}
+	}
+	tracker.RecordMissedDeadline(e.arrivalDeadline)
 	return &requestError{refused, err}
 }
 

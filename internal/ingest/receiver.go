@@ -63,6 +63,9 @@ type CommitTracker interface {
 	CorrectSuspension() error
 	// GetClockUncertainty returns the least time between a receipt and its arrival, and between that and the response.
 	GetClockUncertainty() time.Duration
+	// HasMissedDeadline reports whether the node, and not the client, has delayed a request past deadline.
+	HasMissedDeadline(deadline model.Time, heldDuration time.Duration) bool
+	RecordMissedDeadline(deadline model.Time)
 	BeginCommitWait() (start model.Time)
 	EndCommitWait(start model.Time, isCommitted bool)
 }

@@ -9,6 +9,11 @@ Each event set `may_be_partial` on all records of 105 s, although the cluster ha
 | `node remove` with direct clients (`node_removal_marks_all_records`) | `IsLeaving` stopped the streams while the servers still finished their requests | The streams stop once the ports have closed | `TestLeavingWriterAppendsUntilItsPortsHaveClosed` |
 | A client without a credential fills an OTLP port | Every connection that the port closed was a refusal | It is none if the address keeps other connections, and has sent an authorized export on none of them | `TestClientThatFillsAPortWithoutExportingRecordsNoRefusal` |
 
+The first fix went too far, as a model tester showed: nodes that paused for 2 s also rejected attempts as late, and tore traces without a mark. A late attempt is a refusal again if the node
+had it in time, or was paused at its deadline (`TestProcessMissesOnlyTheDeadlinesInItsPausesAndQueues`, `TestRequestThatTheNodeDelaysPastItsArrivalDeadlineRecordsARefusal`).
+It counts from the attempt's start, except for a part that is final already. Counted from the rejection, it left the first torn trace unmarked.
+A wait for admission that ends just after the deadline still marks nothing, because the node reads the payload only then.
+
 The port still marks when it closes an address's only connection, or one of an address that exports. That address may be a proxy, whose closed connection had other clients' spans.
 
 Cost: a removal waits up to the shutdown timeout longer, and a connection takes one lock at its first export.

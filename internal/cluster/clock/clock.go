@@ -65,6 +65,8 @@ type Clock struct {
 	readAt   time.Duration
 	isPolled bool
 	gap      Gap
+	// The latest gaps have delayed the process's work from the monotonic time delayedFrom to delayedTo.
+	delayedFrom, delayedTo time.Duration
 	// offset is cluster time minus monotonic time, or zero before the first synchronization.
 	offset time.Duration
 	// latest is the highest reading returned. After offset decreases, readings stay at it for a while.

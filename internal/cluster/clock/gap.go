@@ -42,6 +42,19 @@ func (c *Clock) detectGapLocked(elapsed, now time.Duration) {
 		c.gap.Start, c.gap.startOffset = ConvertToTime(now-elapsed+c.offset), c.offset
 	}
 	c.gap.length, c.gap.endedAt = c.gap.length+elapsed, now
+	if now-elapsed > c.delayedTo {
+		c.delayedFrom = now - elapsed
+	}
+	c.delayedTo = now + min(elapsed, state.DownTimeout) // The backlog of a pause outlasts it.
+}
+
+// HasMissedDeadline reports whether this process is the cause that a request, which it has had for heldDuration, is
+// past deadline: the request was there in time, or the process was paused then.
+func (c *Clock) HasMissedDeadline(deadline model.Time, heldDuration time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, dueAt := c.getMonotonicTimeLocked(), ConvertToReading(deadline)-c.offset
+	return now-heldDuration <= dueAt || c.delayedFrom <= dueAt && dueAt < c.delayedTo
 }
 
 func (c *Clock) setPolled(isPolled bool) {

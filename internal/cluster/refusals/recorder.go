@@ -53,6 +53,14 @@ func (r *Recorder) RecordRefusal() {
 	r.addRefusalLocked(r.clock.GetTime())
 }
 
+// RecordMissedDeadline is RecordRefusal for an agent's attempt that this node has delayed past deadline. It has
+// started up to half a window before that. The leader omits any part that is final already.
+func (r *Recorder) RecordMissedDeadline(deadline model.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addRefusalLocked(deadline.Add(-r.getState().Settings.Window / 2))
+}
+
 // addRefusalLocked records a fault from start until now. The caller must hold r.mutex.
 func (r *Recorder) addRefusalLocked(start model.Time) {
 	r.pending = r.pending.AddRange(state.NewRefusalPeriod(start, r.clock.GetTime()),
