@@ -23,6 +23,12 @@ Not built:
 - A deadline inside each kind of page. It leaves out the wait in the queue, and smaller pages of records decompress the same blocks more often.
 - One long call with separate probes. An earlier release would get no deadline for its pages, and a detoured call cannot be cancelled.
 
+## A regression: debt blocked small reads
+
+A model tester found (`one_download_blocks_small_reads`) that one download at 4 MiB/s made every other read of a node with 384 MiB get 503 after 8 s.
+The debt counted against the capacity, so a new read neither fitted nor could take the overdraft. Debt is now counted apart: it denies new reads only the overdraft,
+and the rest of the capacity stays usable. The bound on memory is the same. The test is `TestDebtLeavesTheRestOfTheCapacityToSmallReads`.
+
 ## Growth
 
 Three nodes on a shared machine, one run each.

@@ -62,9 +62,9 @@ type Pool struct {
 	queueHead *semaphore.Weighted
 
 	mutex sync.Mutex
-	// usedSize exceeds capacity by the debt. debtors has the accounts that have added to that.
-	usedSize int64
-	debtors  []*Account
+	// usedSize includes debtSize, the sum over debtors. All debt ends once usedSize is within capacity.
+	usedSize, debtSize int64
+	debtors            []*Account
 	// overdraftOwner, unless nil, has reserved overdraftSize bytes in addition to usedSize.
 	overdraftOwner *Account
 	overdraftSize  int64
@@ -107,8 +107,8 @@ func (p *Pool) OpenAccount() *Account {
 // Account holds the reservations of one read. It is safe for concurrent use. A nil Account has no limit.
 type Account struct {
 	pool *Pool
-	// usedSize is this account's part of pool.usedSize.
-	usedSize int64
+	// usedSize and debtSize are this account's parts of those of pool.
+	usedSize, debtSize int64
 	// largeStep is held from BeginLargeStep to EndLargeStep.
 	largeStep *semaphore.Weighted
 	// reportWait is nil until MarkStreaming.
@@ -189,10 +189,13 @@ func (a *Account) MarkStreaming(reportWait func()) {
 		return
 	}
 	a.usedSize, p.usedSize = a.usedSize+p.overdraftSize, p.usedSize+p.overdraftSize
-	p.overdraftOwner, p.overdraftSize = nil, 0
-	if p.usedSize > p.capacity && !slices.Contains(p.debtors, a) {
-		p.debtors = append(p.debtors, a)
+	if p.usedSize > p.capacity {
+		if a.debtSize == 0 {
+			p.debtors = append(p.debtors, a)
+		}
+		a.debtSize, p.debtSize = a.debtSize+p.overdraftSize, p.debtSize+p.overdraftSize
 	}
+	p.overdraftOwner, p.overdraftSize = nil, 0
 	p.released.NotifyAll()
 }
 
@@ -219,7 +222,7 @@ func (a *Account) HasOverdraft() bool {
 	}
 	a.pool.mutex.Lock()
 	defer a.pool.mutex.Unlock()
-	return a.pool.overdraftOwner == a || slices.Contains(a.pool.debtors, a)
+	return a.pool.overdraftOwner == a || a.debtSize > 0
 }
 
 func (a *Account) hasReservation() bool {
@@ -236,7 +239,7 @@ func (a *Account) tryReserve(size int64, allowsOverdraft bool) (released <-chan 
 	mayOverdraw := p.overdraftOwner == a ||
 		p.overdraftOwner == nil && allowsOverdraft && (p.usedSize <= p.capacity || a.reportWait.Load() != nil)
 	switch {
-	case p.usedSize+size <= p.capacity:
+	case p.usedSize+size <= p.capacity+min(p.debtSize, maxDebt):
 		a.usedSize, p.usedSize = a.usedSize+size, p.usedSize+size
 	case !mayOverdraw:
 		return p.released.WatchNext(), nil
@@ -279,10 +282,20 @@ func (a *Account) Release(size int64) {
 	}
 	size = min(size, a.usedSize)
 	a.usedSize, p.usedSize = a.usedSize-size, p.usedSize-size
-	p.debtors = slices.DeleteFunc(p.debtors, func(debtor *Account) bool {
-		return p.usedSize <= p.capacity || debtor.usedSize == 0
-	})
+	a.repayDebt(size)
+	if p.usedSize <= p.capacity {
+		for _, debtor := range p.debtors {
+			debtor.repayDebt(debtor.debtSize)
+		}
+	}
+	p.debtors = slices.DeleteFunc(p.debtors, func(debtor *Account) bool { return debtor.debtSize == 0 })
 	p.released.NotifyAll()
+}
+
+// repayDebt reduces a.debtSize by up to size. The caller holds the pool's mutex.
+func (a *Account) repayDebt(size int64) {
+	size = min(size, a.debtSize)
+	a.debtSize, a.pool.debtSize = a.debtSize-size, a.pool.debtSize-size
 }
 
 // Close releases everything.

@@ -94,9 +94,29 @@ func TestDownloadBeyondTheCapacityLeavesTheOverdraftToOtherDownloadsOnly(t *test
 		defer cancel()
 		require.NoError(t, first.Reserve(ctx, 50))
 		first.Release(50)
-		require.ErrorIs(t, third.Reserve(ctx, 1), ErrExhausted)
+		require.ErrorIs(t, third.Reserve(ctx, 11), ErrExhausted)
 		first.Close()
 		require.False(t, second.HasOverdraft())
+	})
+}
+
+func TestDebtLeavesTheRestOfTheCapacityToSmallReads(t *testing.T) {
+	const capacity, scanSize = 30 << 20, 36 << 20
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(capacity)
+		download, smallRead := pool.OpenAccount(), pool.OpenAccount()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, download.Reserve(ctx, scanSize))
+		download.MarkStreaming(func() {})
+		for range 3 {
+			require.NoError(t, smallRead.Reserve(ctx, capacity))
+			smallRead.Close()
+			require.True(t, download.HasOverdraft())
+		}
+		download.Release(scanSize - capacity)
+		require.False(t, download.HasOverdraft())
+		require.ErrorIs(t, smallRead.Reserve(ctx, 1), ErrExhausted)
 	})
 }
 
