@@ -13,6 +13,7 @@ import (
 
 	"flowdedup/internal/query/api"
 	"flowdedup/test/harness"
+	"flowdedup/test/knownissues"
 )
 
 const (
@@ -138,6 +139,37 @@ func TestSteadyLoadMayFillTwoThirdsOfTheDiskWithLogs(t *testing.T) {
 		}
 		require.Zero(c.t, s.reservationCount) // Just before a release, the logs alone can reach the limit of 80%.
 		require.Greater(c.t, maxUsedBytes, int64(burstDiskSize*2/3))
+	})
+}
+
+func TestBurstOfOneFlowThatFitsIsNotRefused(t *testing.T) {
+	runInVirtualTime(t, 0, burstDiskSize, func(c *fullDiskCluster) {
+		s := newBurstSender(c, 0)
+		s.sendTraces(2, time.Minute, true, getRepeatedFlow)
+		s.sendTraces(85, 5*time.Second, true, getRepeatedFlow)
+		require.Equal(c.t, s.reservationCount, s.refusalCount)
+		var err error
+		if s.refusalCount > 0 {
+			err = fmt.Errorf("%d requests were refused for the estimated records of a known flow", s.refusalCount)
+		}
+		knownissues.ExpectFailure(c.t, err)
+	})
+}
+
+// The budget is the default for the file system, and the records fit in the store's half of it.
+func TestUnforeseenRecordsAreStoredUnderTheDefaultDiskBudget(t *testing.T) {
+	runInVirtualTime(t, burstDiskSize, burstDiskSize/10*9, func(c *fullDiskCluster) {
+		s, flowCount := newBurstSender(c, 0), 0
+		random := rand.New(s.random)
+		s.sendTraces(55, 70*time.Second, false, func() int { return random.IntN(64) * 65 })
+		s.sendTraces(33, 3*time.Second, false, func() int { flowCount++; return flowCount })
+		s.sendTraces(110, 5*time.Second, false, getRepeatedFlow)
+		time.Sleep(5 * time.Minute)
+		_, err := c.TrySendSpansTo(0, harness.Span{Trace: harness.NewTraceID(s.traceCount + 1), Name: "probe"})
+		if err != nil {
+			require.ErrorContains(c.t, err, "storing waits for disk space")
+		}
+		knownissues.ExpectFailure(c.t, err)
 	})
 }
 

@@ -46,10 +46,10 @@ func (p *pipeline) getLoad() admission.Load {
 // getUsageReport returns state.NodeStatus.Usage. logBytes includes the checkpoints.
 func (p *pipeline) getUsageReport(logBytes int64, assembler assembly.Status) *quota.Report {
 	report, disk := p.usage.GetReport(p.registry.GetWrittenBytes()), p.disk.latest.Load()
-	freeBytes, fills := max(disk.getRequestBytes(), 1), disk.getFills()
+	fills := disk.getFills()
 	// If small logs lack space, something else has filled the disk.
 	if logBytes > p.node.DiskBudget/100 {
-		report.LogFill = float64(logBytes) / float64(logBytes+freeBytes)
+		report.LogFill = disk.getLogFill(logBytes)
 	}
 	report.MemoryFill = float64(assembler.MemoryBytes) / float64(assembler.MemoryLimit)
 	report.StoreCapacity, report.StoreFill, report.DiskFill = fills.StoreCapacity, fills.StoreFill, fills.DiskFill

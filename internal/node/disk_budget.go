@@ -129,6 +129,12 @@ func (s *diskSample) checkRequestSpace() error {
 		humanize.IBytes(uint64(s.getReservedBytes())))
 }
 
+// getLogFill returns quota.Report.LogFill. It ignores owedBytes, which is an estimate: a service limit rejects spans
+// permanently, whereas clients retry after checkRequestSpace has failed.
+func (s *diskSample) getLogFill(logBytes int64) float64 {
+	return float64(logBytes) / float64(logBytes+max(min(s.getFreeBytes(requestDivisor)), 1))
+}
+
 // getFills returns a report with StoreCapacity, StoreFill and DiskFill.
 func (s *diskSample) getFills() quota.Report {
 	capacity := float64(min(s.budget/storeDiskDivisor, s.getLimit()))

@@ -40,6 +40,13 @@ func TestRequestsLeaveTheOwedBytesAndStoringHasTheStoresBudget(t *testing.T) {
 	}
 }
 
+func TestOwedBytesDoNotRaiseTheLogFill(t *testing.T) {
+	for _, owedBytes := range []int64{0, 200, 500, 5000} {
+		sample := diskSample{budget: 1000, diskUsage: diskUsage{usedBytes: 400, streamBytes: 400, owedBytes: owedBytes}}
+		require.InDelta(t, 0.5, sample.getLogFill(400), 1e-9, "owedBytes %d", owedBytes)
+	}
+}
+
 func TestRequestsAndThenStoringStopBeforeTheLastInode(t *testing.T) {
 	var monitor diskMonitor
 	sample := &diskSample{budget: 1 << 30, inodes: host.InodeCounts{Free: 240, Total: 400}}
