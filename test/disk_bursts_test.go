@@ -173,6 +173,26 @@ func TestUnforeseenRecordsAreStoredUnderTheDefaultDiskBudget(t *testing.T) {
 	})
 }
 
+func TestSmallMatchesAreKeptBesideLargeLogs(t *testing.T) {
+	runInVirtualTime(t, 0, burstDiskSize, func(c *fullDiskCluster) {
+		s := newBurstSender(c, 0)
+		_, err := c.Client.AddKeepRule(c.t.Context(), api.KeepRuleRequest{Name: "payments", Where: `{ name = "pay" }`})
+		require.NoError(c.t, err)
+		for range 16 {
+			s.sendTraces(12, 10*time.Second, true, getRepeatedFlow)
+			s.traceCount++
+			// A refused match counts in neither Kept nor OverLimit.
+			_, _ = c.TrySendSpansTo(0, harness.Span{Trace: harness.NewTraceID(s.traceCount), Name: "pay"})
+		}
+		list, err := c.Client.ListKeepRules(c.t.Context())
+		require.NoError(c.t, err)
+		if rule := list.Rules[0]; rule.OverLimit > 0 {
+			err = fmt.Errorf("%d matches of one small span are over the limit, and %d are kept", rule.OverLimit, rule.Kept)
+		}
+		knownissues.ExpectFailure(c.t, err)
+	})
+}
+
 func TestKeepRuleCausesNoRefusal(t *testing.T) {
 	for _, percentPerStep := range []int{6, 9, 11} {
 		t.Run(fmt.Sprint(percentPerStep), func(t *testing.T) {

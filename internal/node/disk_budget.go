@@ -211,6 +211,9 @@ func (m *diskMonitor) updateStoreSpace(store *consensus.Service, used diskUsage)
 func (m *diskMonitor) takeSample(used diskUsage) {
 	usage, _ := m.config.Host.Disk.GetDiskUsage(m.config.Directory) // Package stream detects a failed disk.
 	sample := *cmp.Or(m.latest.Load(), &diskSample{budget: m.config.DiskBudget, margin: writeMargin})
+	if sample.streamPeaks == [2]int64{} { // The samples before the streams were opened are no minimum.
+		sample.streamLows = [2]int64{used.streamBytes, used.streamBytes}
+	}
 	if time.Since(sample.peakStart) >= peakInterval {
 		sample.streamPeaks, sample.peakStart = [2]int64{0, sample.streamPeaks[0]}, time.Now()
 		sample.streamLows = [2]int64{used.streamBytes, sample.streamLows[0]}

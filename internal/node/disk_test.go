@@ -62,6 +62,18 @@ func TestRequestsAndThenStoringStopBeforeTheLastInode(t *testing.T) {
 	require.Negative(t, min(sample.getFreeBytes(storingDivisor)))
 }
 
+func TestRestartIsNoVariationOfTheLogs(t *testing.T) {
+	monitor := newDiskMonitor(&Config{
+		Host: host.NewSystemHost(), Directory: t.TempDir(), DiskBudget: 1000, Metrics: prometheus.NewRegistry(),
+	})
+	for _, size := range []int64{0, 500, 480, 520} {
+		monitor.takeSample(diskUsage{usedBytes: size, streamBytes: size})
+	}
+	sample := monitor.latest.Load()
+	sample.fileSystem, sample.inodes = vfs.DiskUsage{}, host.InodeCounts{}
+	require.InDelta(t, 0.2+0.52+0.02, sample.getFills().DiskFill, 1e-9)
+}
+
 func TestSampleHasTheInodesOfTheDataDirectory(t *testing.T) {
 	config := &Config{Host: host.NewSystemHost(), Directory: t.TempDir(), Metrics: prometheus.NewRegistry()}
 	expected := host.GetInodeCounts(vfs.Default, config.Directory)

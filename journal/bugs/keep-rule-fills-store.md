@@ -15,3 +15,12 @@ The headroom now also leaves half of the logs' variation in that time.
 **Test.** `TestKeepRuleCausesNoRefusal`. In the script, the store is at 73% of its budget after the pause.
 
 **Cost.** Rules keep nothing while most replicas of a shard expect to use over 70% of their disk budget, however few traces they match. Kept traces stay, so they still take space from a load that grows later.
+
+## Pauses with free disk space
+
+A model tester then found (`keep_rules_pause_with_free_disk`) that a rule with five small matches a second kept nothing beside logs of 62% of the budget, nor for 60 s after a rolling restart at 50%.
+
+**Fixed: the restart.** A process's samples before it had opened its streams counted as a minimum of 0, so it expected 1.5 times its logs. The test is `TestRestartIsNoVariationOfTheLogs`.
+
+**Open: the steady load.** The pause ignores the size of the matches (`TestSmallMatchesAreKeptBesideLargeLogs`). A small allowance of bytes during a pause was not tried:
+kept traces stay for the whole retention, so it needs a bound on their sum, or it repeats the failed attempt above.
