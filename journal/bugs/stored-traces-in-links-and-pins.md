@@ -24,6 +24,15 @@ All of it needs format version 7.
 Taking the latest stored window of the target's ID was wrong on 2 of 12 seeds of `TestGroupsWithPostponedMembersCoverGuaranteedReach`. A later window had been dropped as a repeat, and the link worker knew it when
 the source opened, but it was released before the pass. That knowledge survives in the other direction: the source is missing from the stored window's first group. The pass now checks this.
 
+## Bugs of the fix
+
+A model tester found these on real processes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| In a chain of job runs, no run ever expired (`link_chain_defeats_retention`) | Each new group copied the copies of the previous one | A link is followed into the store only while its source or its target is within the retention. Refusing every target beyond it would leave a new trace's direct link to a readable trace unresolved. | `TestLinkBetweenTracesBeyondTheRetentionCopiesNothing` |
+| A link to a stored trace stayed unresolved without a reused ID (`stored_link_judged_superseded`) | The source was missing from a group that had copied the target after the source opened | Such a group proves no later window | `TestGroupThatHasCopiedAWindowSupersedesNoLinkOfAnEarlierSource` |
+
 ## Still open
 
 A source joins the groups of an older stored window if the window that it means was dropped and is forgotten, even with an archive (`TestSourceJoinsNoStoredWindowThatAnArchivedOneSupersedes`). Without an archive, nothing knows the later window.
@@ -43,4 +52,5 @@ So after a burst of 1,000 passes, a shard starts one a second (`TestLongChainOfS
 `TestPinOfAReleasedLinkedTraceOutlivesItsGroup`, `TestTraceCanBePinnedUntilALookbackAfterItsWindowHasClosed` and `TestLinksAndPinsCopyStoredTracesWholeAndErasuresReachTheCopies`.
 
 `TestLinkMeansBothAdjacentWindows` required that a stored window beyond the lookback stays out, which contradicts the specification, and failed once that window joined.
-Requiring it to join failed too, in five of five runs: in those the link's later window had joined, and the group then has no unresolved link to follow. That gap is open, and the test asserts neither.
+Requiring it to join failed too, in five of five runs: in those the link's later window had joined, and the group then has no unresolved link to follow. That gap is open (`link_omits_older_stored_window`), and the test asserts neither.
+`TestLinkBringsItsOldStoredWindowBesideALaterOne` is its expected failure. No fix was built: the pass skips groups without an unresolved ID, and would have to read the links and memberships of every linked group, or keep a second count for each.

@@ -13,7 +13,8 @@ import (
 // A link can also mean a window that a shard has stored and the archive lacks, or there is no archive. Such a window
 // has no Positions. It is copied from that shard.
 
-// findStoredTargets follows findTargets, and selects the windows of each link among those and the stored ones.
+// findStoredTargets follows findTargets, and selects the windows of each link among those and the stored ones. A link
+// between two traces that have both outlived the retention gets no stored window.
 func (p *pass) findStoredTargets(ctx context.Context) error {
 	if !p.current.AllowsFormat(model.FormatVersion7) {
 		return nil
@@ -36,7 +37,11 @@ func (p *pass) findStoredTargets(ctx context.Context) error {
 		storedStarts[trace.ID] = append(storedStarts[trace.ID], trace.Start)
 	}
 	for _, l := range links {
-		if starts := storedStarts[l.target]; len(starts) > 0 {
+		// Otherwise each new trace of a chain would copy all earlier ones, and none would ever expire.
+		isRetained := func(start model.Time) bool { return start >= p.current.GetExpiryHorizon() }
+		starts := storedStarts[l.target]
+		hasRetainedEnd := slices.ContainsFunc(starts, isRetained) || slices.ContainsFunc(l.allSourceStarts, isRetained)
+		if len(starts) > 0 && hasRetainedEnd {
 			l.addStoredWindows(starts, p.current.Settings)
 		}
 	}
@@ -57,10 +62,15 @@ func (p *pass) removeSupersededWindows(ctx context.Context, links []*link) error
 			index := slices.IndexFunc(l.sources, func(source model.TraceKey) bool {
 				return source.Start >= window.Start.Add(-settings.Lookback)
 			})
-			record := p.storedWindows[model.TraceKey{ID: l.target, Start: window.Start}].Member.Record
-			if len(window.Positions) == 0 && index >= 0 && record.Bucket <= l.sources[index].Start &&
-				l.sources[index].Start.Sub(window.Start) >= settings.Window+settings.Lookback {
-				members = append(members, registry.Member{Record: record, Trace: l.sources[index]})
+			if len(window.Positions) > 0 || index < 0 {
+				continue
+			}
+			first, source := p.storedWindows[model.TraceKey{ID: l.target, Start: window.Start}], l.sources[index]
+			record, reach := first.Member.Record, settings.Window+settings.Lookback
+			// A group that has copied window after source opened lacks source in any case.
+			isLaterCopy := record.Bucket.Sub(window.Start) > settings.Lookback && first.StoredAt > source.Start
+			if record.Bucket <= source.Start && source.Start.Sub(window.Start) >= reach && !isLaterCopy {
+				members = append(members, registry.Member{Record: record, Trace: source})
 				windows = append(windows, window)
 			}
 		}

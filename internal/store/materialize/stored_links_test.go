@@ -46,6 +46,59 @@ func TestStoredTargetsAndTheirLinksJoinWithoutAnArchiveAndOutliveTheirBuckets(t 
 	})
 }
 
+func TestLinkBetweenTracesBeyondTheRetentionCopiesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const now = 24 * bucket
+		first, second := newTrace(0, 0, 4), newTrace(1, 4*bucket, 1, 0)
+		third, fourth := newTrace(2, 8*bucket, 2, 1), newTrace(3, now, 3, 2)
+		f := startFixture(t, 1, newPipeline(1, []*trace{first, second, third, fourth}))
+		f.runUntil(8 * bucket)
+		f.followStoredLinks(6)
+		require.Equal(t, listKeys(third, second, first), f.readGroups()[third.TraceKey].Members)
+		f.expireBuckets(origin + 8*bucket)
+		f.runUntil(now)
+		f.followStoredLinks(6)
+		group := f.readGroups()[fourth.TraceKey]
+		require.Equal(t, listKeys(fourth, third, second), group.Members)
+		require.Equal(t, []model.TraceID{first.ID}, group.UnresolvedLinks)
+	})
+}
+
+func TestGroupThatHasCopiedAWindowSupersedesNoLinkOfAnEarlierSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const now = 24 * bucket
+		payment := newTrace(0, 0, 5)
+		refunds := []*trace{newTrace(1, 8*bucket, 1, 0), newTrace(2, 8*bucket, 2, 0)}
+		audits := []*trace{newTrace(3, now, 3, 1), newTrace(4, now, 4, 2)}
+		f := startFixture(t, 1, newPipeline(1, slices.Concat([]*trace{payment}, refunds, audits)))
+		f.runUntil(8 * bucket)
+		f.followStoredLinks(6)
+		f.expireBuckets(origin + 8*bucket)
+		f.runUntil(now)
+		f.followStoredLinks(6)
+		for _, audit := range audits {
+			require.Contains(t, f.readGroups()[audit.TraceKey].Members, payment.TraceKey)
+		}
+	})
+}
+
+func TestLinkBringsItsOldStoredWindowBesideALaterOne(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		const now = 8 * bucket
+		stored, source, later := newTrace(0, 0, 1), newTrace(1, now, 2, 0), newTrace(0, now+window, 0)
+		f := startFixture(t, 1, newPipeline(1, []*trace{stored, source, later}))
+		f.runUntil(now)
+		f.followStoredLinks(6)
+		members := f.readGroups()[source.TraceKey].Members
+		require.Contains(t, members, later.TraceKey)
+		if !slices.Contains(members, stored.TraceKey) {
+			failure = fmt.Errorf("the source's group has only the members %v", members)
+		}
+	})
+	knownissues.ExpectFailure(t, failure)
+}
+
 func TestStoredWindowJoinsOnlyIfTheLinkMeansIt(t *testing.T) {
 	const now = 10 * bucket
 	for _, test := range []struct {
