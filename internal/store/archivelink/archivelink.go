@@ -55,6 +55,7 @@ type Archive interface {
 type Shards interface {
 	FindStoredWindows(ctx context.Context, ids []model.TraceID) (map[model.TraceKey]registry.Membership, error)
 	SelectAbsentMembers(ctx context.Context, members []registry.Member) ([]bool, error)
+	SelectLateMarks(ctx context.Context, traces []model.TraceKey) (map[model.TraceKey]bool, error)
 	CopyTraces(
 		ctx context.Context, writer *registry.Writer, traces []model.TraceKey, isErased func(model.TraceKey) (bool, error),
 	) (map[model.TraceKey]registry.CopiedTrace, error)
@@ -148,6 +149,8 @@ type pass struct {
 	locations map[model.TraceKey]registry.Location
 	// storedWindows has the windows of the links' targets that the shards had before the pass.
 	storedWindows map[model.TraceKey]registry.Membership
+	// hasLateMark has those of locations that the shards have marked as having late spans.
+	hasLateMark map[model.TraceKey]bool
 }
 
 // group is one record's part of a pass.
@@ -180,7 +183,7 @@ type link struct {
 func (p *pass) run(ctx context.Context, editGroups GroupEditor) error {
 	p.locations = map[model.TraceKey]registry.Location{}
 	for _, step := range []func(context.Context) error{
-		p.reserveLookups, p.findTargets, p.findStoredTargets, p.storeTargets, p.copyStoredTargets,
+		p.reserveLookups, p.findTargets, p.findStoredTargets, p.storeTargets, p.copyStoredTargets, p.findLateMarks,
 	} {
 		if err := step(ctx); err != nil {
 			return err

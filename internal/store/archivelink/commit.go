@@ -52,6 +52,11 @@ func (p *pass) planCommit(ctx context.Context, writer *registry.Writer) (_ *regi
 			return nil, 0, err
 		}
 		count += len(a.candidates)
+		for _, added := range a.candidates {
+			if p.hasLateMark[added.TraceKey] {
+				writer.PutCopiedLateMark(registry.Member{Record: a.record, Trace: added.TraceKey})
+			}
+		}
 		// The work that every growth writes is due only once the archive has reached the present.
 		if slices.ContainsFunc(a.candidates, func(added candidate) bool { return added.hasLinks }) {
 			writer.PutArchiveWork(max(p.readTo, a.progress.NotBefore)-1, []registry.RecordKey{a.record})

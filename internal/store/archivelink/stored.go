@@ -141,3 +141,15 @@ func (p *pass) copyStoredTargets(ctx context.Context) error {
 	}
 	return writer.Commit(ctx, registry.Outcome{})
 }
+
+// findLateMarks follows copyStoredTargets. The original marks expire with the buckets of their traces.
+func (p *pass) findLateMarks(ctx context.Context) (err error) {
+	var traces []model.TraceKey
+	for trace := range p.locations {
+		if _, isStored := p.storedWindows[trace]; isStored {
+			traces = append(traces, trace)
+		}
+	}
+	p.hasLateMark, err = p.Shards.SelectLateMarks(ctx, traces)
+	return err
+}

@@ -43,6 +43,7 @@ type trace struct {
 	isIncomplete      bool
 	hasExternalParent bool
 	isLost            bool
+	hasLateSpans      bool
 	// children has a bit for each child of the root.
 	children int
 	// copyCount is the number of further requests that have the same spans.
@@ -297,7 +298,13 @@ func convertToCompact(data []byte, table *compact.Table) []byte {
 	return builder.AppendEncoding(nil, table)
 }
 
-// SelectLateTraces returns nothing, because no trace of a pipeline has late spans.
-func (*pipeline) SelectLateTraces(context.Context, []model.TraceKey, model.Time) ([]model.TraceKey, error) {
-	return nil, nil
+func (p *pipeline) SelectLateTraces(
+	_ context.Context, traces []model.TraceKey, _ model.Time,
+) (late []model.TraceKey, _ error) {
+	for _, t := range p.traces {
+		if t.hasLateSpans && slices.Contains(traces, t.TraceKey) {
+			late = append(late, t.TraceKey)
+		}
+	}
+	return late, nil
 }

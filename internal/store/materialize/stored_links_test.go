@@ -82,6 +82,26 @@ func TestGroupThatHasCopiedAWindowSupersedesNoLinkOfAnEarlierSource(t *testing.T
 	})
 }
 
+func TestCopiesKeepTheLateMarkOfTheirTrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		late, whole := newTrace(0, 0, 1), newTrace(1, 0, 2)
+		late.hasLateSpans = true
+		sources := []*trace{newTrace(2, 8*bucket, 3, 0, 1), newTrace(3, 24*bucket, 4, 0, 1)}
+		f := startFixture(t, 1, newPipeline(1, append(sources, late, whole)))
+		for _, source := range sources {
+			f.runUntil(source.Start - origin)
+			f.followStoredLinks(6)
+			f.expireBuckets(source.Start)
+			require.ElementsMatch(t, listKeys(source, late, whole), f.readGroups()[source.TraceKey].Members)
+			for _, copied := range []*trace{late, whole} {
+				hasMark, err := f.Client.HasLateMark(t.Context(), copied.TraceKey)
+				require.NoError(t, err)
+				require.Equal(t, copied.hasLateSpans, hasMark)
+			}
+		}
+	})
+}
+
 func TestLinkBringsItsOldStoredWindowBesideALaterOne(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {

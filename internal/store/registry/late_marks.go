@@ -10,7 +10,10 @@ import (
 	"flowdedup/internal/platform/model"
 )
 
-var hasLateMarkMethod = method[model.TraceKey, bool]{Name: "registry.HasLateMark", Lane: transport.BulkLane}
+var (
+	hasLateMarkMethod     = method[model.TraceKey, bool]{Name: "registry.HasLateMark", Lane: transport.BulkLane}
+	selectLateMarksMethod = newReadMethod[[]model.TraceKey, []model.TraceKey]("registry.SelectLateMarks")
+)
 
 // MarkLateTraces records that traces, which are members of the shard's groups, have late spans.
 func (s *Shard) MarkLateTraces(ctx context.Context, traces []model.TraceKey) error {
@@ -29,6 +32,34 @@ func (c *Client) HasLateMark(ctx context.Context, trace model.TraceKey) (bool, e
 	return slices.Contains(hasMarks, true), err
 }
 
+// SelectLateMarks is HasLateMark for many traces. It needs model.FormatVersion7.
+func (c *Client) SelectLateMarks(ctx context.Context, traces []model.TraceKey) (map[model.TraceKey]bool, error) {
+	hasMark := map[model.TraceKey]bool{}
+	for chunk := range slices.Chunk(traces, maxKeysPerCall) {
+		marked := make([][]model.TraceKey, len(c.shards))
+		err := c.RunOnShards(ctx, func(ctx context.Context, shard model.Shard) (err error) {
+			marked[shard], err = callShard(ctx, c, selectLateMarksMethod, shard, chunk)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, trace := range slices.Concat(marked...) {
+			hasMark[trace] = true
+		}
+	}
+	return hasMark, nil
+}
+
+// PutCopiedLateMark keeps the late mark of a copied member until its group expires. It follows PutArchiveWork.
+func (w *Writer) PutCopiedLateMark(member Member) {
+	w.rows.addRow(getCopiedLateMarkKey(member), []byte{1})
+}
+
+func getCopiedLateMarkKey(member Member) key {
+	return newKey(archiveCountTable).addTime(member.Record.Bucket).addTrace(member.Trace)
+}
+
 func (m *machine) markLateTraces(traces []model.TraceKey) commandResult {
 	for _, trace := range traces {
 		m.batch.Set(newKey(lateMarkTable).addTrace(trace), []byte{1})
@@ -37,7 +68,20 @@ func (m *machine) markLateTraces(traces []model.TraceKey) commandResult {
 }
 
 func (s *Snapshot) hasLateMark(trace model.TraceKey) bool {
-	return s.getRow(newKey(lateMarkTable).addTrace(trace)) != nil
+	return len(selectLateMarks(s, []model.TraceKey{trace})) > 0
+}
+
+func selectLateMarks(s *Snapshot, traces []model.TraceKey) (marked []model.TraceKey) {
+	for index, placements := range s.LookupWindows(traces) {
+		trace := traces[index]
+		isMarkedCopy := func(p placement) bool {
+			return p.Member.Trace == trace && s.getRow(getCopiedLateMarkKey(p.Member)) != nil
+		}
+		if s.getRow(newKey(lateMarkTable).addTrace(trace)) != nil || slices.ContainsFunc(placements, isMarkedCopy) {
+			marked = append(marked, trace)
+		}
+	}
+	return marked
 }
 
 // FindAddition returns a sequence before which all additions were stored before storedAt, within the skew between

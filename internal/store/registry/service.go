@@ -60,6 +60,7 @@ func New(config Config) *Service {
 	handleRead(s, t, compareBucketsMethod, (*Snapshot).compareBuckets)
 	handleRead(s, t, listLateMethod, (*Snapshot).listLateCounts)
 	handleRead(s, t, hasLateMarkMethod, (*Snapshot).hasLateMark)
+	handleRead(s, t, selectLateMarksMethod, selectLateMarks)
 	handleRead(s, t, listMembersMethod, (*Snapshot).listMembers)
 	handleRead(s, t, listUnresolvedMethod, (*Snapshot).listUnresolvedLinks)
 	handleRead(s, t, listAdditionsMethod, (*Snapshot).listAdditions)
