@@ -39,6 +39,10 @@ A model tester found these on real processes.
 A source joins the groups of an older stored window if the window that it means was dropped and is forgotten, even with an archive (`TestSourceJoinsNoStoredWindowThatAnArchivedOneSupersedes`). Without an archive, nothing knows the later window.
 With one, every such link would need a search of all periods between the two traces, on the path that sealing waits for. Members cannot be removed afterwards.
 
+A model tester found that a group which keeps gaining recent members follows one link of a stored chain in each period (`growing_group_follows_one_link_per_period`, `TestRecentMembersDelayNoChainOfStoredTraces`).
+The progress of a group is a prefix of its members, and a pass stops at the first that is too recent. No fix was built. Passing that member without advancing the prefix would search the dangling links behind it again in each pass,
+and spend the bucket's budget. A fix needs a second progress marker.
+
 ## Cost
 
 A group with an old stored target stores that trace again, and so can keep it beyond the retention of its first bucket. Each commit of links writes 24 bytes for each group.

@@ -169,6 +169,38 @@ func TestLongChainOfStoredTracesIsFollowedAtALimitedRate(t *testing.T) {
 	})
 }
 
+func TestRecentMembersDelayNoChainOfStoredTraces(t *testing.T) {
+	countJoinedTraces := func(hasRecentMembers bool) (count int) {
+		synctest.Test(t, func(t *testing.T) {
+			const now, length, roundCount = 8 * bucket, 30, 12
+			source := newTrace(0, now, 2, 1)
+			traces := []*trace{source, newTrace(length, 0, 1)}
+			for number := 1; number < length; number++ {
+				traces = append(traces, newTrace(number, 0, 0, number+1))
+			}
+			for start := now; hasRecentMembers && start < now+roundCount*bucket; start += window / 2 {
+				traces = append(traces, newTrace(len(traces), start, 0, 0))
+			}
+			f := startFixture(t, 1, newPipeline(1, traces))
+			f.runUntil(now)
+			f.followStoredLinks(roundCount)
+			for _, member := range f.readGroups()[source.TraceKey].Members {
+				if member.Start == origin {
+					count++
+				}
+			}
+		})
+		return count
+	}
+	expectedCount := countJoinedTraces(false)
+	require.Equal(t, 30, expectedCount)
+	var failure error
+	if count := countJoinedTraces(true); count < expectedCount {
+		failure = fmt.Errorf("%d of %d stored traces have joined", count, expectedCount)
+	}
+	knownissues.ExpectFailure(t, failure)
+}
+
 func TestSourceJoinsNoStoredWindowThatAnArchivedOneSupersedes(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
