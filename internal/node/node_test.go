@@ -114,6 +114,29 @@ func TestIdentityWithAFlippedBitIsIntactOrReplaced(t *testing.T) {
 	}
 }
 
+func TestIdentitySurvivesAnOutageOfAllReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := simhost.NewWorld(1).GetMachine("node")
+		openDirectory := func() (uint64, error) {
+			defer machine.Crash()
+			storeID, _, err := openDataDirectory(machine.Start().Disk, "/data", "node", slog.Default())
+			return storeID, err
+		}
+		expected, err := openDirectory()
+		require.NoError(t, err)
+		require.NoError(t, host.WriteFile(machine.Start().Disk, "/data/cluster", []byte("record")))
+		machine.Crash()
+		machine.AddBadSector("/data/node.json", 0)
+		machine.AddBadSector("/data/cluster", 0)
+		_, err = openDirectory()
+		require.Error(t, err)
+		machine.RemoveBadSectors()
+		actual, err := openDirectory()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
+
 func TestUnreadableIdentityIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		machine := simhost.NewWorld(1).GetMachine("node")

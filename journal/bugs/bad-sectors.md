@@ -32,3 +32,9 @@ A node with a bad sector in a small file starts 20 s later, or after three faile
 
 A spool has one copy, so a request with a bad sector stays in it until `spool drop`. An unreadable `orphans/exclusion.json` stops the resending of those logs, which stay on the disk.
 A directory that cannot be listed needs an empty disk.
+
+## A regression: an outage of all reads
+
+An independent tester started nodes while every read failed and writes succeeded. After 20 s each replaced its intact `node.json`, which marked buckets, and after a minute the metadata had lost every replica.
+A small file now counts as damaged only if another file of its directory can be read. Otherwise the node exits, as b00fde79 did. `TestIdentitySurvivesAnOutageOfAllReads` shows it.
+A node that is already running was not tested with that fault.

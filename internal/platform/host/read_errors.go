@@ -101,16 +101,32 @@ func (t *ReadErrorTracker) RepeatRead(disk vfs.FS, directory string, read func()
 }
 
 // ReadFileOrDetectDamage is ReadFile, but repeats a read that fails with a TransientError. It reports a LastingError as
-// ErrDamagedFile.
+// ErrDamagedFile, unless no other file of the directory can be read either, which is an outage of the disk.
 func ReadFileOrDetectDamage(disk vfs.FS, path string) (data []byte, err error) {
 	isLasting, err := new(ReadErrorTracker).RepeatRead(disk, disk.PathDir(path), func() (err error) {
 		data, err = ReadFile(disk, path)
 		return err
 	})
-	if isLasting {
+	if isLasting && !areOtherFilesUnreadable(disk, path) {
 		err = fmt.Errorf("%w: %w", ErrDamagedFile, err)
 	}
 	return data, err
+}
+
+// areOtherFilesUnreadable is false if the directory of path has no other file with content.
+func areOtherFilesUnreadable(disk vfs.FS, path string) (hasFailed bool) {
+	names, err := disk.List(disk.PathDir(path))
+	for _, name := range names {
+		other := disk.PathJoin(disk.PathDir(path), name)
+		if info, err := disk.Stat(other); other == path || err == nil && (info.IsDir() || info.Size() == 0) {
+			continue
+		}
+		if _, err := ReadFile(disk, other); err == nil {
+			return false
+		}
+		hasFailed = true
+	}
+	return hasFailed || err != nil
 }
 
 func probeWrites(disk vfs.FS, path string) error {
