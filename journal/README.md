@@ -135,6 +135,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [checks/traffic-and-archive.md](checks/traffic-and-archive.md) | Traffic metrics and the archive |
 | [checks/soak-and-features.md](checks/soak-and-features.md) | A soak, the new features with real SDKs, and their specifications |
 | [checks/manual.md](checks/manual.md) | The manual, as a newcomer |
+| [checks/fixes-after-b00fde79.md](checks/fixes-after-b00fde79.md) | Testers of b00fde79, and of the fixes that followed |
 | [checks/final-histories.md](checks/final-histories.md) | Histories, features and changed tests on the final code |
 
 [bugs/](bugs/README.md) has the notes on single bugs. [experiments/](experiments) holds the alternatives that were built, as modules of their own or as patches.

@@ -4,6 +4,8 @@ The first two tables cover format version 6. Each link names the record of a mod
 each record names its commits. The soak, the runs with SDKs and the history with the default settings are in [one record](checks/soak-and-features.md).
 The [final histories](checks/final-histories.md) followed the last fix, on 74e77469 and b3130f5a.
 
+The checks of b00fde79 and of its fixes have [their own entry](checks/fixes-after-b00fde79.md), with the promises that they covered.
+
 ## The five promises
 
 | Promise | Checked by | Nobody checked on real processes |

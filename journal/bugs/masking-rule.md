@@ -45,6 +45,8 @@ An independent tester found three, which are fixed.
 | `PO100044 4012…` leaked for 1 reference in 75. | Only the checksum identified an IBAN. | It needs its country's length and a regular grouping. |
 | A number after `\\`, or after a digit and `\` or `%`, leaked. | The literal reading knew one backslash, and was off after a digit. | It is off only between two groups. |
 
+A list of exactly four four-digit numbers, such as `5001,5002,5003,5004`, cannot be told from a card number with commas. About one in twenty is now masked, and none was before.
+
 ## Tests
 
 `internal/otlp/mask`: `TestCardNumbersAreMaskedInEverySpellingAndContext`, `TestOtherNumbersAreKept`, `TestNumberAfterItsLengthOrAnEscapeIsMaskedWhateverFollows`,
