@@ -287,3 +287,5 @@ Each entry records a bug, or the bugs of one cause, as of its writing. [Known is
 | [unconfirmed-deletion.md](unconfirmed-deletion.md) | A missing terminal confirmed a deletion |
 | [verifier-accepted-masked-ids.md](verifier-accepted-masked-ids.md) | The verifier accepted destroyed IDs |
 | [verifier-excused-late-work.md](verifier-excused-late-work.md) | The verifier excused missing kept traces and late archived links |
+| [erasure-under-faults.md](erasure-under-faults.md) | An erasure missed matches by late spans under faults of the archive, after an upgrade and after a broad erasure |
+| [owed-bytes-estimate.md](owed-bytes-estimate.md) | The estimate of the owed bytes is wrong in both directions |
