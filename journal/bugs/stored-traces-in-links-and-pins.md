@@ -30,7 +30,7 @@ A model tester found these on real processes.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| In a chain of job runs, no run ever expired (`link_chain_defeats_retention`) | Each new group copied the copies of the previous one | A link is followed into the store only while its source or its target is within the retention. Refusing every target beyond it would leave a new trace's direct link to a readable trace unresolved. | `TestLinkBetweenTracesBeyondTheRetentionCopiesNothing` |
+| In a chain of job runs, no run ever expired (`link_chain_defeats_retention`) | Each new group copied the copies of the previous one | No window from before the expiry horizon is copied, so a link to it stays unresolved even while a copy is readable. Also allowing it for a recent source ended the chain too, but let new links keep one trace for ever. | `TestLinkCopiesNoTraceBeyondTheRetention` |
 | A link to a stored trace stayed unresolved without a reused ID (`stored_link_judged_superseded`) | The source was missing from a group that had copied the target after the source opened | Such a group proves no later window | `TestGroupThatHasCopiedAWindowSupersedesNoLinkOfAnEarlierSource` |
 | `explain` stopped warning of a copied trace's late spans (`copy_loses_late_warning`) | Late marks expire with the trace's own bucket | A pass that copies asks the shards for the marks, and stores them under the copy's bucket | `TestCopiesKeepTheLateMarkOfTheirTrace` |
 

@@ -13,8 +13,7 @@ import (
 // A link can also mean a window that a shard has stored and the archive lacks, or there is no archive. Such a window
 // has no Positions. It is copied from that shard.
 
-// findStoredTargets follows findTargets, and selects the windows of each link among those and the stored ones. A link
-// between two traces that have both outlived the retention gets no stored window.
+// findStoredTargets follows findTargets, and selects the windows of each link among those and the stored ones.
 func (p *pass) findStoredTargets(ctx context.Context) error {
 	if !p.current.AllowsFormat(model.FormatVersion7) {
 		return nil
@@ -34,14 +33,13 @@ func (p *pass) findStoredTargets(ctx context.Context) error {
 	}
 	storedStarts := map[model.TraceID][]model.Time{}
 	for trace := range p.storedWindows {
-		storedStarts[trace.ID] = append(storedStarts[trace.ID], trace.Start)
+		// If copies that have outlived the retention were copied again, no trace of a chain would ever expire.
+		if trace.Start >= p.current.GetExpiryHorizon() {
+			storedStarts[trace.ID] = append(storedStarts[trace.ID], trace.Start)
+		}
 	}
 	for _, l := range links {
-		// Otherwise each new trace of a chain would copy all earlier ones, and none would ever expire.
-		isRetained := func(start model.Time) bool { return start >= p.current.GetExpiryHorizon() }
-		starts := storedStarts[l.target]
-		hasRetainedEnd := slices.ContainsFunc(starts, isRetained) || slices.ContainsFunc(l.allSourceStarts, isRetained)
-		if len(starts) > 0 && hasRetainedEnd {
+		if starts := storedStarts[l.target]; len(starts) > 0 {
 			l.addStoredWindows(starts, p.current.Settings)
 		}
 	}

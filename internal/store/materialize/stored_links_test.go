@@ -46,7 +46,7 @@ func TestStoredTargetsAndTheirLinksJoinWithoutAnArchiveAndOutliveTheirBuckets(t 
 	})
 }
 
-func TestLinkBetweenTracesBeyondTheRetentionCopiesNothing(t *testing.T) {
+func TestLinkCopiesNoTraceBeyondTheRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const now = 24 * bucket
 		first, second := newTrace(0, 0, 4), newTrace(1, 4*bucket, 1, 0)
@@ -59,23 +59,29 @@ func TestLinkBetweenTracesBeyondTheRetentionCopiesNothing(t *testing.T) {
 		f.runUntil(now)
 		f.followStoredLinks(6)
 		group := f.readGroups()[fourth.TraceKey]
-		require.Equal(t, listKeys(fourth, third, second), group.Members)
-		require.Equal(t, []model.TraceID{first.ID}, group.UnresolvedLinks)
+		require.Equal(t, listKeys(fourth, third), group.Members)
+		require.Equal(t, []model.TraceID{second.ID}, group.UnresolvedLinks)
 	})
 }
 
 func TestGroupThatHasCopiedAWindowSupersedesNoLinkOfAnEarlierSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const now = 24 * bucket
-		payment := newTrace(0, 0, 5)
+		payment := newTrace(0, 0, 0)
 		refunds := []*trace{newTrace(1, 8*bucket, 1, 0), newTrace(2, 8*bucket, 2, 0)}
 		audits := []*trace{newTrace(3, now, 3, 1), newTrace(4, now, 4, 2)}
-		f := startFixture(t, 1, newPipeline(1, slices.Concat([]*trace{payment}, refunds, audits)))
+		p := newPipeline(1, slices.Concat([]*trace{payment}, refunds, audits))
+		f := startFixture(t, 1, p)
+		f.setArchiveCursor(origin)
 		f.runUntil(8 * bucket)
 		f.followStoredLinks(6)
-		f.expireBuckets(origin + 8*bucket)
+		f.setArchiveCursor(f.reported)
+		time.Sleep(time.Minute)
+		require.Contains(t, f.readGroups()[refunds[0].TraceKey].Members, payment.TraceKey)
+		synctest.Wait()
+		p.archiveFrom = origin + 8*bucket
 		f.runUntil(now)
-		f.followStoredLinks(6)
+		f.followArchivedLinks()
 		for _, audit := range audits {
 			require.Contains(t, f.readGroups()[audit.TraceKey].Members, payment.TraceKey)
 		}
@@ -86,18 +92,16 @@ func TestCopiesKeepTheLateMarkOfTheirTrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		late, whole := newTrace(0, 0, 1), newTrace(1, 0, 2)
 		late.hasLateSpans = true
-		sources := []*trace{newTrace(2, 8*bucket, 3, 0, 1), newTrace(3, 24*bucket, 4, 0, 1)}
-		f := startFixture(t, 1, newPipeline(1, append(sources, late, whole)))
-		for _, source := range sources {
-			f.runUntil(source.Start - origin)
-			f.followStoredLinks(6)
-			f.expireBuckets(source.Start)
-			require.ElementsMatch(t, listKeys(source, late, whole), f.readGroups()[source.TraceKey].Members)
-			for _, copied := range []*trace{late, whole} {
-				hasMark, err := f.Client.HasLateMark(t.Context(), copied.TraceKey)
-				require.NoError(t, err)
-				require.Equal(t, copied.hasLateSpans, hasMark)
-			}
+		source := newTrace(2, 8*bucket, 3, 0, 1)
+		f := startFixture(t, 1, newPipeline(1, []*trace{late, whole, source}))
+		f.runUntil(8 * bucket)
+		f.followStoredLinks(6)
+		f.expireBuckets(source.Start)
+		require.ElementsMatch(t, listKeys(source, late, whole), f.readGroups()[source.TraceKey].Members)
+		for _, copied := range []*trace{late, whole} {
+			hasMark, err := f.Client.HasLateMark(t.Context(), copied.TraceKey)
+			require.NoError(t, err)
+			require.Equal(t, copied.hasLateSpans, hasMark)
 		}
 	})
 }
