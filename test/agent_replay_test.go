@@ -235,6 +235,15 @@ func TestTracesThatARestartingAgentTearsInAReplayAreMarked(t *testing.T) {
 }
 
 func TestReplayAfterARestoreTakesTwiceTheOutage(t *testing.T) {
+	checkReplayAfterRestore(t, 0)
+}
+
+func TestReplayAfterARestoreTakesTwiceTheOutageForAgentsThatWereIdle(t *testing.T) {
+	checkReplayAfterRestore(t, 10*time.Minute)
+}
+
+// checkReplayAfterRestore stops the cluster idleDuration after the last request.
+func checkReplayAfterRestore(t *testing.T, idleDuration time.Duration) {
 	runSimulatedCluster(t, func(t *testing.T, c *simcluster.Cluster) {
 		const outage = 30 * time.Second
 		agents := []*simulatedAgent{startSpoolingAgent(t, c, "first"), startSpoolingAgent(t, c, "second")}
@@ -244,6 +253,7 @@ func TestReplayAfterARestoreTakesTwiceTheOutage(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 		agents[0].postSpan("shop", 0, 0)
+		time.Sleep(idleDuration)
 		c.StopNodes()
 		// An agent that starts in the outage learns its length from the other.
 		agents[1].stop()

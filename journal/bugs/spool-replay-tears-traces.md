@@ -18,7 +18,7 @@ the schedule, and the node records a refusal. It ignores the label outside of a 
 
 **Priority.** A request that is scheduled or over a window old never waits for admission: the node postpones it. That starts no backoff in the agent, and sends no new request to the spool. A replay is also sent as a frame now, which costs a node less.
 
-**After a restore,** a model tester saw a replay wait 165 s for an outage of 9 s, because the gap in the metadata begins at the backup. No restored node can know when its predecessor stopped, but the agents do.
+**After a restore,** a model tester saw a replay wait 165 s for an outage of 9 s, because the gap in the metadata begins at the backup. No restored node can know when its predecessor stopped, but the agents do. The first version took an idle agent's last probe for that time, so the script failed in a later run; the end of its connection now counts too.
 Each reports its last acknowledgement, and the nodes take the latest. The earliest, or the oldest spooled file, would let one host that was cut off delay all. If every agent has restarted since, the old delay remains.
 
 **An election during a replay** ended the schedule, since that came from the latest gap. It now comes from the latest one that exceeds a window.

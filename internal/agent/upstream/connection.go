@@ -231,6 +231,10 @@ func (c *connection) retireLocked(cause error) {
 			c.pool.config.Logger.Debug("left a node", "address", c.target.Address, "cause", cause)
 			c.pool.recordConnectionEnd(c)
 			c.isEndedByNode = errors.Is(cause, errEnded) || status.Code(cause) == codes.Unavailable
+			if errors.Is(cause, errEnded) && c.topology.IsAvailable && c.attemptCount == 0 {
+				// An idle agent's last probe can be minutes old.
+				c.pool.acceptedAt = max(c.pool.acceptedAt, c.estimateClock())
+			}
 			if c.pool.findConnection() == nil && !errors.Is(cause, errSuperseded) {
 				c.pool.lastTarget = c.target
 				c.pool.disconnected.NotifyAll()
