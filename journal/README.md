@@ -42,6 +42,7 @@ Entries describe the code as it was when they were written; [docs/](../README.md
 | [raft-rejoining.md](raft-rejoining.md) | Rejoining with an old or empty disk |
 | [metadata-replication.md](metadata-replication.md) | Sending the cluster's state to 1,000 nodes |
 | [owed-store-space.md](owed-store-space.md) | Reserving disk space for the records of acknowledged spans |
+| [cost-of-fixes-after-b00fde79.md](cost-of-fixes-after-b00fde79.md) | What the fixes after b00fde79 cost |
 | [overload.md](overload.md) | Admission in turns or bursts, lasting overload, and the cost of torn traces |
 | [admission-queue.md](admission-queue.md) | Waiting before refusing, and where an overloaded core goes |
 | [admission-slices.md](admission-slices.md) | Slices against turns and random refusal, and pacing by the work that is owed |
